@@ -135,7 +135,9 @@ async def execute_request(client: furrow.Client, request: furrow.Request) -> Non
 async def measure_interface(client: furrow.Client, arguments: argparse.Namespace, send: SendRequest) -> Report:
     key, expiry_ms = await create_account(client), time.time_ns() // 1_000_000 + LIFETIME_MS
     count = round(arguments.rate * min(arguments.duration_s, MAX_DURATION_S))
-    requests = [client.sign_actions(make_action(client, index), key=key, expiry_ms=expiry_ms) for index in range(count)]
+    requests = client.sign_batch(
+        *([make_action(client, index)] for index in range(count)), key=key, expiry_ms=expiry_ms
+    )
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
         watcher = pool.submit(watch_requests, arguments.endpoints[0], [request.request_id for request in requests])
         await asyncio.sleep(WATCHER_START_S)
@@ -203,6 +205,26 @@ async def measure_books(client: furrow.Client, arguments: argparse.Namespace) ->
     }
 
 
+async def measure_queries(client: furrow.Client, arguments: argparse.Namespace) -> Report:
+    """The account has positions in up to 8 markets, and 10 open orders in each."""
+    key, other_key = await create_account(client), await create_account(client)
+    for index, config in enumerate(client.genesis.exchange.markets[:8]):
+        price = config.initial_price
+        bids = [furrow.PlaceOrder(index, "buy", price * 95 // 100, 1000, 11 * index + rank) for rank in range(10)]
+        await client.execute_actions(furrow.PlaceOrder(index, "sell", price, 1000, index), key=other_key)
+        await client.execute_actions(*bids, furrow.PlaceOrder(index, "buy", price, 1000, 11 * index + 10), key=key)
+    queries: dict[str, Callable[[int], Awaitable[object]]] = {
+        "account_ms": lambda _: client.fetch_account(key.public_key),
+        "open_orders_ms": lambda _: client.fetch_open_orders(key.public_key),
+        "market_ms": lambda _: client.fetch_market(0),
+    }
+    report: Report = {}
+    for name, query in queries.items():
+        times = await run_schedule(int(arguments.rate * arguments.duration_s), arguments.rate, query)
+        report[name] = summarize_ms([end_time - start_time for start_time, end_time in times])
+    return report
+
+
 async def run_measurement(arguments: argparse.Namespace) -> Report:
     key = furrow.load_key(arguments.bridge_key) if arguments.bridge_key else None
     async with furrow.Client(arguments.endpoints, arguments.genesis, key) as client:
@@ -218,7 +240,12 @@ async def run_measurement(arguments: argparse.Namespace) -> Report:
     return {"validator_count": len(client.genesis.validators), "blocks_per_s": round(block_rate, 1), **report}
 
 
-MEASUREMENTS = {"interfaces": measure_interfaces, "maker": measure_maker, "books": measure_books}
+MEASUREMENTS = {
+    "interfaces": measure_interfaces,
+    "maker": measure_maker,
+    "books": measure_books,
+    "queries": measure_queries,
+}
 
 
 def main() -> None:

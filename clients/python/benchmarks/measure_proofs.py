@@ -9,7 +9,7 @@ from hashlib import sha256
 from measure_cluster import summarize_ms
 
 import furrow
-from furrow import frames, proofs
+from furrow import frames, proof_records
 from furrow.digests import VOTE_DOMAIN, compute_digest
 from furrow.events import EVENT_CODEC, RECEIPT_CODEC
 from furrow.genesis import GenesisValidator, get_max_faulty_count
@@ -21,13 +21,15 @@ def make_frame(genesis: furrow.Genesis, keys: list[furrow.Key], height: int) -> 
     event = furrow.OrderPlaced(0, furrow.AccountStamp(10**5, 10**5), 10**9, 2**62, 0, "buy", 10**5, 0, 10**4)
     page = RECEIPT_CODEC.encode_value(furrow.Receipt(bytes(24), EVENT_CODEC.encode_value(event))) * RECEIPTS_PER_PAGE
     zero = bytes(32)
-    header = proofs.ExecutionHeader(height, zero, height, zero, sha256(b"\x00" + page).digest(), 1, zero, zero)
-    vote = proofs.VoteData(height + 2, zero, 0, [], header)
-    digest = compute_digest(VOTE_DOMAIN, genesis.chain_id + proofs.VOTE_DATA_CODEC.encode_value(vote))
+    header = proof_records.ExecutionHeader(height, zero, height, zero, sha256(b"\x00" + page).digest(), 1, zero, zero)
+    vote = proof_records.VoteData(height + 2, zero, 0, [], header)
+    digest = compute_digest(VOTE_DOMAIN, genesis.chain_id + proof_records.VOTE_DATA_CODEC.encode_value(vote))
     signers = keys[: len(keys) - get_max_faulty_count(genesis)]
-    signatures = [proofs.ValidatorSignature(index, key.sign_digest(digest)) for index, key in enumerate(signers)]
-    finality = proofs.FinalityProof([], proofs.QuorumCertificate(vote, signatures))
-    return frames.SERVER_FRAME_CODEC.encode_value(frames.CommittedFrame(finality, [proofs.PageProof(0, page, [])], []))
+    signatures = [proof_records.ValidatorSignature(index, key.sign_digest(digest)) for index, key in enumerate(signers)]
+    finality = proof_records.FinalityProof([], proof_records.QuorumCertificate(vote, signatures))
+    return frames.SERVER_FRAME_CODEC.encode_value(
+        frames.CommittedFrame(finality, [proof_records.PageProof(0, page, [])], [])
+    )
 
 
 def main() -> None:

@@ -20,8 +20,7 @@ CANCEL_ALL_DELAY_MS = 60_000
 MAX_POSITION_QUOTES = 100
 # Bounds `retry_after_s`, which is one validator's claim.
 MAX_PAUSE_S = 10.0
-# Refused quotes have this long to reach another endpoint.
-REFUSAL_CHECK_INTERVAL_S = 0.5
+CANCEL_RETRY_DELAY_S = 0.5
 
 
 def print_record(**members: object) -> None:
@@ -66,8 +65,6 @@ class MarketMaker:
 
     async def replace_quotes(self) -> None:
         state = await self.client.fetch_market(self.market)
-        if not state.is_confirmed and "mark_price" not in state.confirmed_fields:
-            raise furrow.UnavailableError(f"the endpoints do not confirm the mark_price {state.mark_price}")
         mark_ticks = state.mark_price
         deadline_ms = time.time_ns() // 1_000_000 + CANCEL_ALL_DELAY_MS
         actions: list[furrow.Action] = [furrow.CancelAll(), furrow.ScheduleCancelAll(deadline_ms)]
@@ -75,28 +72,10 @@ class MarketMaker:
             actions.append(self.make_quote("buy", max(1, mark_ticks - self.half_spread_ticks)))
         if self.position_lots > -MAX_POSITION_QUOTES * self.quote_lots:
             actions.append(self.make_quote("sell", mark_ticks + self.half_spread_ticks))
-        result = await self.execute_requote(actions)
+        # If the orders are refused, the client still sends the cancels, so the previous quotes do not stay.
+        result = await self.client.execute_actions(*actions)
         rejections = [event.reason for event in result.events if isinstance(event, furrow.ActionRejected)]
         print_record(type="quote", height=result.height, rejections=rejections)
-
-    async def execute_requote(self, actions: list[furrow.Action]) -> furrow.Result:
-        """Cancels the previous quotes while the new ones are refused, because the error comes only at their expiry."""
-        updates: list[furrow.RequestUpdate] = []
-        future = await self.client.submit_request(self.client.sign_actions(*actions), updates.append)
-        while not (await asyncio.wait([future], timeout=REFUSAL_CHECK_INTERVAL_S))[0]:
-            if updates and isinstance(updates[-1], furrow.Refused):
-                with suppress(furrow.RequestError):
-                    await self.client.execute_actions(furrow.CancelAll())
-                await future
-                raise furrow.UnavailableError("the quotes were cancelled, because no endpoint accepted them in time")
-        return future.result()
-
-    async def pause_quoting(self, error: furrow.FurrowError) -> None:
-        """The previous quotes may still rest. Unlike an order, a request of only cancels is retried."""
-        with suppress(furrow.RequestError):
-            await self.client.execute_actions(furrow.CancelAll())
-        if isinstance(error, furrow.RequestRefusedError):
-            await asyncio.sleep(min(error.retry_after_s or 0, MAX_PAUSE_S))
 
     async def commit_cancel_all(self) -> furrow.Result:
         """Signs a new request whenever one fails, as in an outage that outlasts it, unless waiting cannot help."""
@@ -107,7 +86,7 @@ class MarketMaker:
                 if isinstance(error, furrow.RequestRefusedError) and error.retry_after_s is None:
                     raise
                 print(f"{error}; the quotes may still rest, so the cancel is repeated", file=sys.stderr)
-                await asyncio.sleep(REFUSAL_CHECK_INTERVAL_S)
+                await asyncio.sleep(CANCEL_RETRY_DELAY_S)
 
     async def cancel_quotes(self) -> None:
         """Returns once every fill before the cancel is recorded."""
@@ -125,10 +104,7 @@ async def run_market_maker(arguments: argparse.Namespace) -> None:
     if arguments.owner is not None:
         key = key.as_trade_key(bytes.fromhex(arguments.owner))
     async with furrow.Client(arguments.endpoints, arguments.genesis_file, key) as client:
-        while (account := await client.fetch_account()) and not account.is_confirmed and not is_stopping.is_set():
-            print("the endpoints do not confirm the account's state", file=sys.stderr)
-            await asyncio.sleep(arguments.interval_s)
-        if account is None:
+        if (account := await client.fetch_account()) is None:
             raise SystemExit(f"{arguments.key_file} has no account; deposit collateral first")
         maker = MarketMaker(client, account, arguments)
         async with asyncio.TaskGroup() as tasks:
@@ -138,7 +114,11 @@ async def run_market_maker(arguments: argparse.Namespace) -> None:
                     await maker.replace_quotes()
                 except (furrow.RequestError, furrow.UnavailableError) as error:
                     print(error, file=sys.stderr)
-                    await maker.pause_quoting(error)
+                    if isinstance(error, furrow.UnavailableError):  # The previous quotes have no current price.
+                        with suppress(furrow.RequestError):
+                            await client.execute_actions(furrow.CancelAll())
+                    if isinstance(error, furrow.RequestRefusedError):
+                        await asyncio.sleep(min(error.retry_after_s or 0, MAX_PAUSE_S))
                 await asyncio.sleep(arguments.interval_s)
             await maker.cancel_quotes()
             recorder.cancel()

@@ -1,68 +1,38 @@
-"""Publishes the prices on standard input. Each line is a JSON object such as {"M0-PERP": "1001.25"}."""
+"""Publishes the prices on standard input. A line is JSON such as {"time_ms": 1800000000000, "M0-PERP": "1001.25"}."""
 
 import argparse
 import json
 import os
-import select
 import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import Future, wait
 from decimal import Decimal
+from itertools import groupby
+from operator import itemgetter
 
 import furrow
 
 MAX_LINE_BYTES = 1 << 20
-# A backlog of this age may have blocked the feed, whose further old lines keep its date for this long.
-CATCH_UP_S = 5.0
-POLL_INTERVAL_S = 0.05
+MIN_TIME_MS = 10**12  # September 2001. A lower value is a time in seconds.
+MAX_PRICES_PER_REQUEST = 256
 
 
-def wait_for_input(timeout_s: float) -> bool:
-    return bool(select.select([sys.stdin], [], [], timeout_s)[0])
-
-
-def read_chunks() -> Iterator[tuple[float, bytes]]:
-    """Yields all input that has arrived, dated from when it was last seen empty, so a pause cannot make it newer."""
-    input_time = poll_time = time.time()
-    catch_up_end_time = 0.0
-    while True:
-        start_time = time.time()
-        if not wait_for_input(POLL_INTERVAL_S):
-            poll_time = start_time
-            continue
-        now, batch = time.time(), bytearray()
-        if time.monotonic() >= catch_up_end_time:
-            input_time = min(now, poll_time + 2 * POLL_INTERVAL_S)
-        while chunk := os.read(sys.stdin.fileno(), MAX_LINE_BYTES):
-            batch += chunk
-            if len(batch) >= MAX_LINE_BYTES or not wait_for_input(0):
-                break
-        if now >= poll_time + CATCH_UP_S and len(batch) >= select.PIPE_BUF:
-            catch_up_end_time = time.monotonic() + CATCH_UP_S
-        poll_time = now
-        yield input_time, bytes(batch)
-        if not chunk:
-            return
-
-
-def read_line_batches() -> Iterator[list[tuple[float, bytes]]]:
-    """Yields all lines that have arrived, each with the time of its first byte."""
-    line_time, remainder = 0.0, b""
-    for input_time, chunk in read_chunks():
-        first_line, *other_lines = (remainder + chunk).split(b"\n")
-        lines = [(line_time if remainder else input_time, first_line), *((input_time, line) for line in other_lines)]
-        line_time, remainder = lines.pop()
+def read_line_batches() -> Iterator[list[bytes]]:
+    """Yields all lines that have arrived."""
+    remainder = b""
+    os.set_blocking(sys.stdin.fileno(), True)
+    while chunk := os.read(sys.stdin.fileno(), MAX_LINE_BYTES):
+        *lines, remainder = (remainder + chunk).split(b"\n")
         yield lines
         if len(remainder) > MAX_LINE_BYTES:
             raise SystemExit(f"a line exceeds {MAX_LINE_BYTES} bytes")
-    yield [(line_time, remainder)]
+    yield [remainder]
 
 
 class Publisher:
     def __init__(self, client: furrow.BlockingClient) -> None:
         self.client = client
-        self.publish_time_ms = 0
         self.futures: set[Future[furrow.Result]] = set()
         self.has_failure = False
 
@@ -70,37 +40,32 @@ class Publisher:
         self.has_failure = True
         print(message, file=sys.stderr)
 
-    def parse_line(self, line: bytes) -> list[furrow.OraclePrice]:
+    def parse_line(self, line: bytes) -> list[tuple[int, furrow.OraclePrice]]:
+        """Returns each price with its time."""
         try:
             quotes = json.loads(line, parse_float=Decimal)
             if not isinstance(quotes, dict):
                 raise ValueError("expected a JSON object")
-            return [self.client.get_market(symbol).make_oracle_price(price) for symbol, price in quotes.items()]
+            time_ms = quotes.pop("time_ms", None)
+            # A time in the future would make the chain ignore the following lines.
+            max_time_ms = time.time_ns() // 10**6 + self.client.genesis.max_clock_skew_ms
+            if not isinstance(time_ms, int) or not MIN_TIME_MS <= time_ms <= max_time_ms:
+                raise ValueError(
+                    f"time_ms is {time_ms}; expected a Unix time in whole milliseconds, at most {max_time_ms}"
+                )
+            return [(time_ms, self.client.get_market(name).make_oracle_price(price)) for name, price in quotes.items()]
         except ValueError as error:
             self.report_failure(f"skipped the line {line[:100]!r}: {error}")
             return []
 
-    def allocate_publish_time_ms(self, line_time: float) -> int:
-        """The chain ignores a report unless its time is above that of the oracle's stored report."""
-        time.sleep(0.001)
-        now_ms, time_ms = time.time_ns() // 1_000_000, int(1000 * line_time)
-        # The chain has rejected a time that is this far ahead, as after a step of the clock.
-        is_too_far_ahead = self.publish_time_ms > now_ms + self.client.genesis.exchange.max_oracle_age_ms
-        self.publish_time_ms = time_ms if is_too_far_ahead else max(time_ms, self.publish_time_ms + 1)
-        return self.publish_time_ms
-
-    def publish_prices(self, lines: list[tuple[float, bytes]]) -> None:
-        """Does not wait, because a line that waited through an outage would be published as a current price."""
-        latest_prices = {
-            price.market: (line_time, price)
-            for line_time, line in lines
-            if line.strip()
-            for price in self.parse_line(line)
-        }
-        for publish_time in sorted({line_time for line_time, _ in latest_prices.values()}):
-            prices = [price for line_time, price in latest_prices.values() if line_time == publish_time]
-            action = furrow.UpdateOraclePrices(self.allocate_publish_time_ms(publish_time), prices)
-            future = self.client.submit_request(self.client.sign_actions(action))
+    def publish_prices(self, lines: list[bytes]) -> None:
+        """Submits each market's latest price, without waiting for the result."""
+        quotes = sorted((quote for line in lines if line.strip() for quote in self.parse_line(line)), key=itemgetter(0))
+        latest_quotes = sorted({quote[1].market: quote for quote in quotes}.values(), key=itemgetter(0))
+        for offset in range(0, len(latest_quotes), MAX_PRICES_PER_REQUEST):
+            groups = groupby(latest_quotes[offset : offset + MAX_PRICES_PER_REQUEST], key=itemgetter(0))
+            actions = [furrow.UpdateOraclePrices(time_ms, [price for _, price in group]) for time_ms, group in groups]
+            future = self.client.submit_request(self.client.sign_actions(*actions))
             self.futures.add(future)
             future.add_done_callback(self.print_outcome)
 

@@ -7,21 +7,31 @@ from furrow.actions import (
     CancelAllInMarket,
     CancelOrder,
     CancelOrderById,
+    CancelTriggerOrder,
     Deposit,
     DepositOnce,
+    ExitOrder,
     FundInsurance,
     OraclePrice,
+    PlaceBracketOrder,
     PlaceOrder,
+    PlaceTriggerOrder,
     ReplaceOrder,
     RevokeTradeKey,
     ScheduleCancelAll,
+    Sequence,
+    SetTradeKeyLossLimit,
     Side,
     TimeInForce,
     Transfer,
+    TransferToExistingAccount,
+    TriggerKind,
     UpdateOraclePrices,
     Withdraw,
+    WithdrawTo,
 )
 from furrow.blocking import BlockingClient, BlockingStream
+from furrow.blocks import CommittedBlock
 from furrow.book import Book
 from furrow.client import Client
 from furrow.errors import (
@@ -30,14 +40,11 @@ from furrow.errors import (
     ConfigurationError,
     FurrowError,
     InvalidInputError,
-    OutcomeUnknownError,
     ProofError,
     ProtocolError,
-    RequestError,
-    RequestExpiredError,
-    RequestRefusedError,
     StreamError,
     UnavailableError,
+    UnfilledOrderError,
 )
 from furrow.events import (
     AccountLiquidated,
@@ -48,7 +55,9 @@ from furrow.events import (
     CancelAllScheduled,
     CancelReason,
     CancelRecorded,
+    DepositApproved,
     Deposited,
+    DepositRecorded,
     EntryFeePaid,
     Event,
     Fill,
@@ -58,6 +67,7 @@ from furrow.events import (
     InsuranceFunded,
     MarketStatus,
     MarketStatusChanged,
+    MarketStreamAdvanced,
     MarkPriceUpdated,
     OraclePricesAccepted,
     OrderCancelled,
@@ -67,18 +77,29 @@ from furrow.events import (
     Receipt,
     RejectReason,
     RemainderCancelled,
+    SessionAdvanced,
     TradeKeyChanged,
+    TradeKeyLossLimitSet,
     Transferred,
+    TriggerOrderCancelled,
+    TriggerOrderFired,
+    TriggerOrderInfo,
+    TriggerOrderPlaced,
+    TriggerOrderResized,
+    UnknownEvent,
+    WithdrawalRecorded,
     Withdrawn,
-    get_sequence,
 )
-from furrow.frames import BookLevel
+from furrow.frames import BookLevel, Candle
 from furrow.genesis import Genesis, MarketConfig, load_genesis
 from furrow.keys import Key, generate_key, load_key
-from furrow.market_history import BlockEvents
-from furrow.proofs import EventProof, ProofVerifier
-from furrow.queries import (
+from furrow.market_data import Candles, FundingPayment, LedgerEntry, OrderRecord, Ticker, Tickers, TriggerRecord
+from furrow.market_orders import MarketOrderResult
+from furrow.proof_records import EventProof
+from furrow.proofs import ProofVerifier
+from furrow.query_results import (
     Account,
+    BlockEvents,
     BlockFills,
     BookSnapshot,
     MarketState,
@@ -88,13 +109,28 @@ from furrow.queries import (
     Position,
     ValidatorStatus,
 )
-from furrow.requests import Accepted, PendingEvents, Refused, Request, RequestUpdate, Result, Retraction, sign_request
+from furrow.request_errors import OutcomeUnknownError, RequestError, RequestExpiredError, RequestRefusedError
+from furrow.requests import Request, sign_request
+from furrow.results import Accepted, PendingEvents, Refused, RequestUpdate, Result, Retraction
+from furrow.sequences import get_sequence
 from furrow.settings import Settings
 from furrow.stream_reader import Stream
 from furrow.streams import CommittedEvents, Cursor, StreamUpdate, make_account_cursor
+from furrow.transfers import TransferAndCreateAccount
+from furrow.trigger_orders import attach_exits
 from furrow.units import Market, Scale
 
 __all__ = [
+    "CommittedBlock",
+    "UnfilledOrderError",
+    "Candle",
+    "Candles",
+    "FundingPayment",
+    "LedgerEntry",
+    "OrderRecord",
+    "Ticker",
+    "Tickers",
+    "MarketOrderResult",
     "Accepted",
     "Account",
     "AccountLiquidated",
@@ -117,6 +153,7 @@ __all__ = [
     "CancelAllScheduled",
     "CancelOrder",
     "CancelOrderById",
+    "CancelTriggerOrder",
     "CancelReason",
     "CancelRecorded",
     "Client",
@@ -126,6 +163,7 @@ __all__ = [
     "Cursor",
     "Deposit",
     "DepositOnce",
+    "DepositApproved",
     "Deposited",
     "EntryFeePaid",
     "Event",
@@ -146,6 +184,7 @@ __all__ = [
     "MarketState",
     "MarketStatus",
     "MarketStatusChanged",
+    "MarketStreamAdvanced",
     "OpenOrders",
     "OraclePrice",
     "OraclePricesAccepted",
@@ -177,6 +216,8 @@ __all__ = [
     "RevokeTradeKey",
     "Scale",
     "ScheduleCancelAll",
+    "Sequence",
+    "SessionAdvanced",
     "Settings",
     "Side",
     "Stream",
@@ -184,13 +225,32 @@ __all__ = [
     "StreamUpdate",
     "TimeInForce",
     "TradeKeyChanged",
+    "SetTradeKeyLossLimit",
+    "TradeKeyLossLimitSet",
     "Transfer",
+    "TransferAndCreateAccount",
+    "TransferToExistingAccount",
     "Transferred",
     "UnavailableError",
+    "UnknownEvent",
     "UpdateOraclePrices",
     "ValidatorStatus",
     "Withdraw",
     "Withdrawn",
+    "ExitOrder",
+    "PlaceBracketOrder",
+    "PlaceTriggerOrder",
+    "TriggerKind",
+    "WithdrawTo",
+    "DepositRecorded",
+    "TriggerOrderCancelled",
+    "TriggerOrderFired",
+    "TriggerOrderInfo",
+    "TriggerOrderPlaced",
+    "TriggerOrderResized",
+    "WithdrawalRecorded",
+    "TriggerRecord",
+    "attach_exits",
     "generate_key",
     "get_sequence",
     "load_genesis",

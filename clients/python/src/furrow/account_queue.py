@@ -1,177 +1,213 @@
-"""The undecided requests of one account, which move between validators together.
+"""The order of one account's requests across sessions, without I/O.
 
-A validator gets a request only behind all of the account's earlier undecided requests, and executes them in that order.
-A request executes at most once. So however the copies of several validators interleave, including those that a paused
-validator releases later, each request first executes after its predecessors.
-
-A refusal breaks such a sequence. The queue then sends nothing until the validator has answered every request, which
-shows whether a later request has overtaken the refused one.
+The chain orders requests only within a session. So a request of another session waits here, unsigned if possible,
+until no earlier one can take effect.
 """
 
+import functools
 import itertools
 from collections import OrderedDict, deque
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterator
 
-from furrow.actions import (
-    AddTradeKey,
-    RevokeTradeKey,
-    ScheduleCancelAll,
-    contains_cancel,
-    contains_order,
-    is_cancel_only,
-)
-from furrow.keys import KEY_BYTES
-from furrow.nonces import is_earlier_in_session, is_ordered_nonce
-from furrow.requests import Refused, Request, list_client_order_ids
+from furrow.actions import RevokeTradeKey
+from furrow.payload import ALL_ORDERS, SCHEDULE
+from furrow.results import Refused
+from furrow.session import Clock, Session, SessionOptions, is_block_time_recent
 from furrow.submission import Submission
 
-# The timeouts double with each consecutive timeout, up to this factor.
-MAX_BACKOFF_FACTOR = 64
+# A request waits this long for the receipts of another session. Then substitutes decide that session.
+SESSION_CHANGE_TIMEOUT_S = 0.5
 
 
-def _are_dependent(first_ids: set[int] | None, second_ids: set[int] | None) -> bool:
-    return first_ids is None or second_ids is None or not first_ids.isdisjoint(second_ids)
+def _can_change_state_after(cancel_all: Submission, earlier: Submission, block_time_ms: int) -> bool:
+    """False if at most cancels of orders remain of `earlier`, which find no order after `cancel_all`."""
+    if not earlier.payload.is_cancel_only and earlier.can_execute_fully(block_time_ms):
+        return True
+    scopes = earlier.payload.cancel_scopes
+    is_repeated = SCHEDULE not in scopes and all(map(cancel_all.payload.repeats_cancel, scopes))
+    return not is_repeated and earlier.can_take_effect(block_time_ms)
 
 
-def _get_signer(request: Request) -> bytes:
-    return request.encoded[:KEY_BYTES]
-
-
-def _is_schedule_rejected(request: Request, schedule_nonces: dict[bytes, int], later_signers: set[bytes]) -> bool:
-    """True if the chain rejects the schedule in `request` after the ordered ones with `schedule_nonces`, by signer.
-
-    The owner's schedule number applies to every key. A trade key's applies only to itself, and another one resets it.
-    """
-    signers = {request.account_key, _get_signer(request)}
-    if not later_signers <= signers:
-        signers = {request.account_key}
-    return any(is_earlier_in_session(request.nonce, schedule_nonces.get(signer, 0)) for signer in signers)
-
-
-def _find_overtaken(candidates: list[Submission], successors: list[Submission]) -> dict[int, Submission]:
-    """Returns, by index, each of `candidates` that depends on one of `successors` with a higher index."""
-    if not candidates or not successors:
-        return {}
-    successor_indexes = {submission.index for submission in successors}
-    overtaken, has_successor, has_later_schedule, has_ordered_successor = {}, False, False, False
-    added_keys: set[bytes] = set()
-    later_signers: set[bytes] = set()
-    schedule_nonces: dict[bytes, int] = {}
-    later_order_ids: set[int] | None = set()
-    for submission in sorted(candidates + successors, key=lambda entry: -entry.index):
-        order_ids = list_client_order_ids(submission.actions)
-        has_schedule = ScheduleCancelAll in map(type, submission.actions)
-        if submission.index in successor_indexes:
-            has_successor, has_later_schedule = True, has_later_schedule or has_schedule
-            later_signers.add(signer := _get_signer(submission.request))
-            if has_schedule and is_ordered_nonce(submission.request.nonce):
-                schedule_nonces.setdefault(signer, submission.request.nonce)
-            added_keys.update(action.trade_key for action in submission.actions if type(action) is AddTradeKey)
-            if is_ordered_nonce(submission.request.nonce) and not is_cancel_only(submission.actions):
-                has_ordered_successor = True
-            if order_ids is None or later_order_ids is None:
-                later_order_ids = None
-            else:
-                later_order_ids |= order_ids
-        elif is_cancel_only(action for action in submission.actions if type(action) is not RevokeTradeKey):
-            revoked_keys = {action.trade_key for action in submission.actions if type(action) is RevokeTradeKey}
-            # The chain executes the cancels and revocations beside a rejected schedule.
-            is_rejected = _is_schedule_rejected(submission.request, schedule_nonces, later_signers)
-            has_safe_cancel = is_rejected and (contains_cancel(submission.actions) or bool(revoked_keys))
-            is_obsolete = has_schedule and has_later_schedule and not has_safe_cancel
-            if is_obsolete or not revoked_keys.isdisjoint(added_keys):
-                overtaken[submission.index] = submission
-        elif has_successor and (_are_dependent(order_ids, later_order_ids) or (has_ordered_successor and order_ids)):
-            overtaken[submission.index] = submission
-    return overtaken
-
-
-@dataclass(slots=True)
 class AccountQueue:
-    # By request id, in the order of submission.
-    submissions: OrderedDict[bytes, Submission] = field(default_factory=OrderedDict)
-    endpoint: str | None = None  # None until `retry_time`.
-    retry_time: float = 0.0
-    retry_after_s: float = 0.0
-    backoff_factor: int = 1
-    failure_count: int = 0
-    # The endpoints that have declined a request since the last commit.
-    excluded_endpoints: set[str] = field(default_factory=set)
-    # The state of the attempt at `endpoint`. `declined` has None for `expired` and `unknown`.
-    unanswered_ids: set[bytes] = field(default_factory=set)
-    accepted_ids: set[bytes] = field(default_factory=set)
-    declined: dict[bytes, Refused | None] = field(default_factory=dict)
-    # Since the start of the latest attempt.
-    has_unsent_cancel: bool = False
-    has_refused_cancel: bool = False
-    # Those that committed before an earlier request. They are dropped when that ends or times out.
-    early_commits: deque[Submission] = field(default_factory=deque)
-    # The earliest time at which overdue cancels are sent to further endpoints, and how often in a row they were.
-    broadcast_time: float = 0.0
-    broadcast_count: int = 0
+    def __init__(self, account_key: bytes, options: SessionOptions) -> None:
+        self.waiting: OrderedDict[Submission, None] = OrderedDict()  # In the order of submission.
+        # Those that were abandoned or have left the queue. The caller empties this list.
+        self.changed: list[Submission] = []
+        self._indexes = itertools.count()
+        self._account_key = account_key
+        self._options = options
+        self._own_sessions: dict[bytes, Session] = {}  # By signer.
+        # Those with undecided requests. A revocation or a CancelAll has passed all but the last.
+        self._active_sessions: list[Session] = []
+        # Requests without a Sequence have no order among themselves. Deposits and prices have none at all.
+        self._unordered = Session(options, account_key, nonce=0)
+        self._deposits_and_prices = Session(options, account_key, nonce=0)
+        self._waiting_cancel_alls: dict[Submission, None] = {}
+        self._schedules: deque[Submission] = deque()  # With a ScheduleCancelAll, from the oldest that is queued.
+        self._ready_count = 0  # Of the waiting requests with `has_capacity`.
 
-    def get_oldest_submission(self) -> Submission:
-        return next(iter(self.submissions.values()))
+    def is_idle(self) -> bool:
+        return not self.waiting and next(self.iterate_admitted(), None) is None
 
-    def is_declined(self) -> bool:
-        """True once `endpoint` has declined a request and answered all others."""
-        return bool(self.declined) and not self.unanswered_ids
+    def iterate_admitted(self) -> Iterator[Submission]:
+        sessions = (self._deposits_and_prices, *self._active_sessions)
+        return itertools.chain.from_iterable(session.submissions for session in sessions)
 
-    def is_cancel_due(self) -> bool:
-        """True if the delay before the next attempt would hold back a cancel only because of other requests."""
-        return self.has_unsent_cancel and not self.has_refused_cancel
+    def add_submission(self, submission: Submission, has_capacity: bool) -> None:
+        submission.index = next(self._indexes)
+        while self._schedules and not self._schedules[0].is_queued:
+            self._schedules.popleft()
+        if self._schedules and submission.payload.is_cancel_all() and SCHEDULE not in submission.payload.cancel_scopes:
+            submission.repeat_schedule(self._schedules[-1])
+        if SCHEDULE in submission.payload.cancel_scopes:
+            self._schedules.append(submission)
+        if submission.payload.is_cancel_all():
+            self._waiting_cancel_alls[submission] = None
+            for entry in [entry for entry in self.waiting if entry.payload.is_order_only and not entry.has_capacity]:
+                entry.last_refusal = Refused("", "overloaded", "it waited for max_in_flight_requests", 0.0)
+                self.drop_waiting(entry, "a later CancelAll was sent first")
+        self.waiting[submission] = None
+        if has_capacity:
+            self.grant_capacity(submission)
 
-    def remove_submission(self, request_id: bytes) -> None:
-        del self.submissions[request_id]
-        self.unanswered_ids.discard(request_id)
-        self.accepted_ids.discard(request_id)
+    def grant_capacity(self, submission: Submission) -> None:
+        """Its predecessors stop waiting for capacity too, because it must not overtake them."""
+        if submission in self.waiting and not submission.has_capacity:
+            submission.has_capacity = True
+            self._ready_count += 1
 
-    def record_commit(self, submission: Submission) -> None:
-        oldest = self.get_oldest_submission()
-        while self.early_commits and self.early_commits[0].index < oldest.index:
-            self.early_commits.popleft()
-        if submission.index > oldest.index:
-            self.early_commits.append(submission)
+    def drop_waiting(self, submission: Submission, reason: str) -> None:
+        self._remove_waiting(submission)
+        submission.remove_from_queue(reason)
+        self.changed.append(submission)
 
-    def prune_early_commits(self) -> None:
-        """Keeps each signer's last schedule, which a resend could replace after a request of another trade key."""
-        schedules = (entry for entry in self.early_commits if ScheduleCancelAll in map(type, entry.actions))
-        by_signer = {_get_signer(entry.request): entry for entry in sorted(schedules, key=lambda entry: entry.index)}
-        self.early_commits = deque(by_signer.values())
+    def admit_submissions(self, clock: Clock, needs_recent_block: bool = True) -> Iterator[Submission]:
+        """Signs and yields each waiting request that can now be sent."""
+        while self._ready_count:
+            submission = next(iter(self.waiting))
+            if not submission.versions and submission.request.get_versions():
+                submission.load_exported_versions()
+            session = self._choose_session(submission)
+            if (blocking_session := self._find_blocking_session(submission, session, clock)) is not None:
+                if self._drop_before_revocation(blocking_session):
+                    continue
+                return
+            if not submission.versions:
+                is_recent = is_block_time_recent(clock, self._options.max_lifetime_ms)
+                if not is_recent and (needs_recent_block or submission.is_abandoned):
+                    return
+                if not session.can_sign(submission, clock):
+                    return
+                if not session.sign_submission(submission, clock):
+                    continue
+            self._remove_waiting(submission)
+            session.add_submission(submission, clock)
+            if session is not self._deposits_and_prices:
+                self._activate_session(session, submission)
+            yield submission
 
-    def list_through_last_cancel(self, max_start_time: float) -> list[Submission]:
-        """Returns the last cancel that was submitted by `max_start_time`, behind all of its predecessors."""
-        entries = list(itertools.takewhile(lambda entry: entry.start_time <= max_start_time, self.submissions.values()))
-        while entries and not is_cancel_only(entries[-1].actions):
-            entries.pop()
-        return entries
+    def close_blocking_session(self, clock: Clock, now: float) -> bool:
+        """Returns True if a session has started to close, so that it needs `update_versions`."""
+        if not self._ready_count:
+            return False
+        oldest = next(iter(self.waiting))
+        session = self._find_blocking_session(oldest, self._choose_session(oldest), clock)
+        if session is None or session.is_closing:
+            return False
+        if now >= oldest.start_time + SESSION_CHANGE_TIMEOUT_S or self._waiting_cancel_alls:
+            session.start_closing()
+        return session.is_closing
 
-    def double_timeouts(self) -> None:
-        self.backoff_factor = min(2 * self.backoff_factor, MAX_BACKOFF_FACTOR)
+    def update_versions(self, clock: Clock, endpoint: str) -> None:
+        for session in (self._deposits_and_prices, *self._active_sessions):
+            self.changed += session.update_versions(clock, endpoint)
 
-    def end_attempt(self) -> None:
-        self.endpoint, self.retry_after_s = None, 0.0
-        self.unanswered_ids, self.accepted_ids, self.declined = set(), set(), {}
+    def expire_waiting(self, clock: Clock, connection_failure: str) -> None:
+        reason = "it expired behind earlier requests before it could be sent"
+        if not clock.block_time_ms:
+            reason = "it expired before it could be sent, because no endpoint proved a block" + connection_failure
+        elif not is_block_time_recent(clock, self._options.max_lifetime_ms):
+            age_s = (clock.local_time_ms - clock.block_time_ms) // 1000
+            reason = f"it expired before it could be sent: the latest block is {age_s} s old by this machine's clock"
+        for submission in [entry for entry in self.waiting if clock.local_time_ms > entry.expiry_ms]:
+            if not submission.has_pending_cancels(clock.local_time_ms):
+                self.drop_waiting(submission, reason)
+            elif not submission.payload.is_cancel_only and not submission.is_abandoned:
+                self.abandon_waiting(submission, reason)
 
-    def list_overtaken_orders(self, committed: Submission) -> list[Submission]:
-        """Returns the earlier requests with orders that a cancel in `committed`, which is queued, may cover."""
-        if self.get_oldest_submission() is committed or not contains_cancel(committed.actions):
-            return []
-        earlier = itertools.takewhile(lambda submission: submission is not committed, self.submissions.values())
-        later_ids = list_client_order_ids(committed.actions)
-        orders = [submission for submission in earlier if contains_order(submission.actions)]
-        return [entry for entry in orders if _are_dependent(list_client_order_ids(entry.actions), later_ids)]
+    def abandon_waiting(self, submission: Submission, reason: str) -> None:
+        """Its cancels keep their position."""
+        if submission.payload.cancel_scopes:
+            submission.abandon_actions(reason)
+            self.changed.append(submission)
+        else:
+            self.drop_waiting(submission, reason)
 
-    def list_overtaken_submissions(self) -> list[Submission]:
-        """Returns the requests whose effect can depend on a later one that has committed, or was accepted instead.
+    def _remove_waiting(self, submission: Submission) -> None:
+        del self.waiting[submission]
+        self._waiting_cancel_alls.pop(submission, None)
+        self._ready_count -= submission.has_capacity
 
-        A late cancel or revocation is safer than a lost one, so it is listed only if it could undo a later
-        ScheduleCancelAll or AddTradeKey.
+    def _choose_session(self, submission: Submission) -> Session:
+        if not submission.versions:
+            if submission.signer not in self._own_sessions:
+                self._own_sessions[submission.signer] = Session(self._options, submission.signer)
+            return self._own_sessions[submission.signer]
+        if not submission.number:
+            return self._unordered if submission.payload.is_ordered else self._deposits_and_prices
+        for session in self._active_sessions[-1:]:
+            is_exported = not session.is_own and session is not self._unordered
+            is_same = is_exported and (session.signer, session.nonce) == (submission.signer, submission.nonce)
+            if is_same and submission.number > session.last_number:
+                return session
+        return Session(self._options, submission.signer, submission.nonce)
+
+    def _activate_session(self, session: Session, submission: Submission) -> None:
+        session.is_revoked = False
+        if self._active_sessions != [session]:
+            others = [entry for entry in self._active_sessions if entry is not session and entry.submissions]
+            for other in others:
+                other.is_revoked |= self._revokes_signer(submission, other)
+            self._active_sessions = [*others, session]
+
+    def _revokes_signer(self, submission: Submission, session: Session) -> bool:
+        is_owner = submission.signer == self._account_key != session.signer
+        return is_owner and submission.payload.repeats_cancel((RevokeTradeKey, session.signer))
+
+    def _find_blocking_session(self, submission: Submission, own_session: Session, clock: Clock) -> Session | None:
+        """A thief can keep the requests of a stolen key undecided, so its revocation does not wait for them."""
+        time_ms = clock.block_time_ms
+        for session in self._active_sessions if own_session is not self._deposits_and_prices else ():
+            # No substitute can decide an unordered request, so a CancelAll could wait until that expires.
+            if session is own_session or (session is self._unordered and submission.payload.is_cancel_all()):
+                continue
+            can_block: Callable[[Submission, int], bool] = Submission.can_take_effect
+            if session.signer not in submission.payload.added_keys:
+                is_revocation = self._revokes_signer(submission, session)
+                if session.is_revoked or (is_revocation and submission.payload.repeats_cancel(ALL_ORDERS)):
+                    continue
+                if is_revocation:
+                    can_block = Submission.has_pending_cancels
+                elif submission.payload.is_cancel_all():
+                    can_block = functools.partial(_can_change_state_after, submission)
+            if any(can_block(entry, time_ms) for entry in reversed(session.submissions)):
+                return session
+        return None
+
+    def _drop_before_revocation(self, session: Session) -> bool:
+        """Ends the waiting requests before a `[RevokeTradeKey, CancelAll]` for the key of `session`.
+
+        Returns True if any has left the queue. One with a cancel that the revocation does not repeat stays before it.
         """
-        refused = [
-            self.submissions[key] for key, refusal in self.declined.items() if refusal and key in self.submissions
-        ]
-        accepted = [self.submissions[request_id] for request_id in self.accepted_ids]
-        overtaken = _find_overtaken(refused, accepted)
-        overtaken |= _find_overtaken(list(self.submissions.values()), list(self.early_commits))
-        return list(overtaken.values())
+        revocations = (entry for entry in self._waiting_cancel_alls if self._revokes_signer(entry, session))
+        if (revocation := next(revocations, None)) is None:
+            return False
+        earlier = list(itertools.takewhile(lambda entry: entry is not revocation, self.waiting))
+        reason = "it waited for a trade key's requests, and a later revocation of that key was sent first"
+        for submission in earlier:
+            scopes = () if submission.signer == session.signer else submission.payload.cancel_scopes
+            if all(map(revocation.payload.repeats_cancel, scopes)):
+                self.drop_waiting(submission, reason)
+            elif not submission.payload.is_cancel_only:
+                self.abandon_waiting(submission, reason)
+        return not all(entry.is_queued for entry in earlier)

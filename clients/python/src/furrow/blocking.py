@@ -4,21 +4,22 @@ import asyncio
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Sequence
 from concurrent.futures import Future
+from contextlib import suppress
 from functools import partial
 from os import PathLike
 from typing import Any, ParamSpec, Self, TypeVar
 
-from furrow.actions import Action, is_cancel_only
+from furrow.actions import Action
 from furrow.client import Client
-from furrow.deferred_request import prepare_submission
 from furrow.errors import ClientClosedError
 from furrow.genesis import Genesis
 from furrow.keys import Key
-from furrow.requests import Request, Result, add_request_note
+from furrow.requests import Request, add_request_note, check_request
+from furrow.results import Result
 from furrow.settings import Settings
 from furrow.stream_reader import Stream
-from furrow.submission import UpdateCallback, Waiter
 from furrow.threads import LoopThread, ReentrantSemaphore, ThreadFuture
+from furrow.waiter import UpdateCallback, Waiter
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -72,7 +73,7 @@ class BlockingStream(Generator[T, None, None]):
 class BlockingClient:
     """The methods of `Client` without `await`, for any thread or signal handler of the process that created it.
 
-    Callbacks run on the client's threads and must not block.
+    Callbacks run in order on one thread of the client. They can call the client, which delays only later callbacks.
     """
 
     def __init__(
@@ -88,6 +89,7 @@ class BlockingClient:
         self.collateral = client.collateral
         self.get_market = client.get_market
         self.sign_actions = client.sign_actions
+        self.sign_batch = client.sign_batch
         self.fetch_status = self._wrap_query(client.fetch_status)
         self.fetch_markets = self._wrap_query(client.fetch_markets)
         self.fetch_book = self._wrap_query(client.fetch_book)
@@ -98,13 +100,27 @@ class BlockingClient:
         self.fetch_order_status = self._wrap_query(client.fetch_order_status)
         self.fetch_order_status_by_id = self._wrap_query(client.fetch_order_status_by_id)
         self.fetch_market = self._wrap_query(client.fetch_market)
+        self.fetch_candles = self._wrap_query(client.fetch_candles)
+        self.fetch_tickers = self._wrap_query(client.fetch_tickers)
+        self.fetch_account_key = self._wrap_query(client.fetch_account_key)
+        self.fetch_header = self._wrap_query(client.fetch_header)
+        self.fetch_rejected_action = self._wrap_query(client.fetch_rejected_action)
+        self.execute_market_order = self._wrap_query(client.execute_market_order)
+        self.close_position = self._wrap_query(client.close_position)
+        self.iterate_ledger = self._wrap_history(client.iterate_ledger)
+        self.iterate_funding_payments = self._wrap_history(client.iterate_funding_payments)
+        self.iterate_order_history = self._wrap_history(client.iterate_order_history)
+        self.iterate_trigger_history = self._wrap_history(client.iterate_trigger_history)
         self.iterate_trades = self._wrap_history(client.iterate_trades)
         self.iterate_mark_prices = self._wrap_history(client.iterate_mark_prices)
         self.iterate_funding = self._wrap_history(client.iterate_funding)
         self.iterate_fills = self._wrap_history(client.iterate_fills)
         self.stream_account = self._wrap_stream(client.stream_account)
+        self.stream_withdrawals = self._wrap_stream(client.stream_withdrawals)
         self.stream_trades = self._wrap_stream(client.stream_trades)
         self.stream_prices = self._wrap_stream(client.stream_prices)
+        self.stream_candles = self._wrap_stream(client.stream_candles)
+        self.stream_blocks = self._wrap_stream(client.stream_blocks)
         self.stream_book = self._wrap_stream(client.stream_book)
         self._capacity = ReentrantSemaphore(client.settings.max_in_flight_requests)
         self._cancel_capacity = ReentrantSemaphore(client.settings.max_in_flight_requests)
@@ -123,26 +139,24 @@ class BlockingClient:
 
     def submit_request(self, request: Request, on_update: UpdateCallback | None = None) -> Future[Result]:
         """See `Client.submit_request`. The future cannot be cancelled."""
-        prepare_submission(request, self._client.session)
-        self._thread.check_process()
-        future: ThreadFuture[Result] = ThreadFuture(self._thread)
-        capacity, session = self._capacity, self._client.session
-        cancel_all_count = session.begin_submission(request)
-        if not capacity.acquire(blocking=False):
-            if is_cancel_only(request.actions):
-                capacity = self._cancel_capacity
-                session.record_overtaking(request)
-            capacity.acquire()
-            if error := session.check_overtaking(request, cancel_all_count):
-                capacity.release()
-                raise error
-        waiter = Waiter(future, capacity)
+        check_request(request, self.chain_id)
+        self._thread.check_caller()
+        future: ThreadFuture[Result] = ThreadFuture(self._thread, on_update is not None)
+        if on_update is not None:
+            on_update = partial(self._thread.defer_callback, on_update)
+        request.wait_for_submission = self._thread.wait_for_scheduled_calls
+        capacity = self._capacity
+        if not (has_capacity := capacity.acquire(blocking=False)) and request.is_cancel_only():
+            capacity = self._cancel_capacity
+            has_capacity = capacity.acquire(blocking=False)
+        waiter = Waiter(future, on_update, capacity if has_capacity else None)
         try:
-            self._thread.schedule_call(partial(self._client.submitter.track_request, request, on_update, waiter))
+            self._thread.schedule_call(partial(self._client.submitter.track_request, request, waiter))
         except ClientClosedError:
-            capacity.release()
+            waiter.release_capacity()
             raise
-        session.end_submission(request)
+        if not has_capacity:
+            self._wait_for_capacity(request, waiter, capacity)
         return future
 
     def execute_actions(
@@ -154,6 +168,17 @@ class BlockingClient:
             return self.submit_request(request, on_update).result()
         except BaseException as error:
             add_request_note(error, request)
+            raise
+
+    def _wait_for_capacity(self, request: Request, waiter: Waiter, capacity: ReentrantSemaphore) -> None:
+        try:
+            capacity.acquire()
+            self._thread.schedule_call(partial(self._client.submitter.grant_capacity, request, waiter, capacity))
+        except ClientClosedError:  # The future has the outcome.
+            capacity.release()
+        except BaseException:
+            with suppress(ClientClosedError):
+                self._thread.schedule_call(partial(self._client.submitter.withdraw_request, request, waiter))
             raise
 
     def _wrap_query(self, query: Callable[P, Coroutine[Any, Any, T]]) -> Callable[P, T]:

@@ -1,63 +1,71 @@
 """The asyncio client."""
 
 import asyncio
+import logging
 import time
 from collections.abc import AsyncGenerator, Sequence
-from contextlib import suppress
+from dataclasses import replace
 from os import PathLike
 from typing import Self
 
-from furrow import queries
-from furrow.actions import Action, contains_order, is_cancel_only
-from furrow.book import Book, BookSubscription
-from furrow.deferred_request import DeferredRequest, prepare_submission
+from furrow import blocks, market_data
+from furrow.actions import Action, ExitOrder, PlaceBracketOrder, PlaceOrder, ReplaceOrder, Side
+from furrow.book import Book, fetch_book, make_book_subscription
 from furrow.endpoints import parse_endpoints
 from furrow.errors import ClientClosedError, InvalidInputError, check_type
-from furrow.events import Fill, FundingApplied, MarkPriceUpdated
+from furrow.events import ActionRejected, Fill, FundingApplied, MarkPriceUpdated
 from furrow.genesis import Genesis, load_genesis
+from furrow.height_search import BlockTimes
+from furrow.history import MarketHistory, iterate_fills
 from furrow.keys import KEY_BYTES, Key
-from furrow.market_history import BlockEvents, iterate_market_history
-from furrow.market_trades import MarketPriceSubscription, MarketTradeSubscription
+from furrow.market_orders import MarketOrderResult, make_market_order, summarize_market_order
 from furrow.monitor import ChainMonitor
-from furrow.proofs import ProofVerifier
-from furrow.queries import (
+from furrow.order_queries import OrderLookup
+from furrow.proof_records import AccountQuery, ClientOrderQuery, ExecutionHeader, MarketQuery, OrderQuery
+from furrow.proofs import ProofVerifier, decode_events
+from furrow.proven_state import PROVEN_BOOK_DEPTH, ProvenState
+from furrow.queries import QueryRunner
+from furrow.query_results import (
     Account,
+    BlockEvents,
     BlockFills,
     BookSnapshot,
     MarketState,
     OpenOrders,
     Order,
     OrderStatus,
-    QueryRunner,
     ValidatorStatus,
 )
-from furrow.requests import Request, Result, add_request_note
-from furrow.session import Session
+from furrow.requests import Request, RequestDraft, add_request_note, check_request, sign_drafts
+from furrow.results import Result
 from furrow.settings import Settings
 from furrow.stream_connection import StreamConnectionPool
 from furrow.stream_reader import Stream
-from furrow.streams import AccountSubscription, Cursor, StreamUpdate, TradeSubscription
-from furrow.submission import UpdateCallback, Waiter
+from furrow.streams import (
+    AccountSubscription,
+    CommittedEvents,
+    Cursor,
+    MarketSubscription,
+    StreamUpdate,
+    WithdrawalSubscription,
+)
 from furrow.submitter import Submitter
 from furrow.subscription import StreamContext
 from furrow.threads import LoopThread
 from furrow.transport import Transport
-from furrow.units import MAX_AMOUNT, Market, Scale
+from furrow.trigger_orders import attach_exits
+from furrow.units import DEFAULT_MAX_SLIPPAGE, MAX_AMOUNT, MAX_LOTS, Market, Number, Scale
+from furrow.waiter import UpdateCallback, Waiter
 
-MAX_BOOK_DEPTH = 10_000
 # The default of `order_lifetime_s` is the greater of these.
 ORDER_LIFETIME_S = 3.0
 MIN_LIFETIME_INTERVAL_COUNT = 4
+REQUEST_LIFETIME_S = 20.0
 
 
 def _check_order_id(name: str, value: int) -> None:
     if type(value) is not int or not 0 <= value < 1 << 64:
         raise InvalidInputError(f"{name} must be an integer from 0 to 2^64 - 1, got {value!r}")
-
-
-def _make_order_id_path(order_id: int) -> str:
-    _check_order_id("order_id", order_id)
-    return f"/v1/orders/{order_id}"
 
 
 class Client:
@@ -80,18 +88,16 @@ class Client:
         self.key = key
         self.settings = settings or Settings()
         self.collateral = Scale("amount", self.genesis.exchange.collateral_decimals, MAX_AMOUNT)
-        self._markets = {
-            entry.symbol: Market(index, entry) for index, entry in enumerate(self.genesis.exchange.markets)
-        }
-        self._verifier = ProofVerifier(self.genesis, self.settings.verify_proofs)
-        self._transport = Transport(parse_endpoints(endpoints), self.settings, self.genesis)
+        self._markets: tuple[int, dict[str | int, Market]] = -1, {}  # Of one epoch, by symbol and by index.
+        self._verifier = ProofVerifier(self.genesis, self.settings.verify_proofs, self.settings.trusted_epoch_id)
+        self._transport = Transport(parse_endpoints(endpoints), self.settings, self.genesis, self._verifier.history)
         self._monitor = ChainMonitor(self._transport, self._verifier)
         pool = StreamConnectionPool(self._transport, self._verifier)
         self._queries = QueryRunner(self._transport, self._verifier)
-        self._streams = StreamContext(self._transport, self._verifier, self._monitor, self._queries, pool)
+        block_times = BlockTimes(self._queries)
+        self._streams = StreamContext(self._transport, self._verifier, self._monitor, self._queries, block_times, pool)
         # Shared with BlockingClient; not part of the documented interface.
-        self.session = Session(self.genesis.chain_id, self.settings.retry_refused_orders)
-        self.submitter = Submitter(self._transport, self._verifier, self._monitor, self.session)
+        self.submitter = Submitter(self._transport, self._verifier, self._monitor, key)
         self._capacity = asyncio.Semaphore(self.settings.max_in_flight_requests)
         self._cancel_capacity = asyncio.Semaphore(self.settings.max_in_flight_requests)
         self.chain_id = self._verifier.chain_id
@@ -104,6 +110,7 @@ class Client:
 
     async def close(self) -> None:
         """Ends each undecided request with OutcomeUnknownError."""
+        self._transport.check_event_loop()
         self._transport.is_closed = True
         await self.submitter.close()
         await self._streams.close()
@@ -116,23 +123,36 @@ class Client:
         self._monitor.execute_on_loop = thread.schedule_call
 
     def get_market(self, symbol_or_index: str | int) -> Market:
-        """The metadata comes from the genesis, so no validator can change the scale of a price."""
-        configs = self.genesis.exchange.markets
-        if isinstance(symbol_or_index, int) and 0 <= symbol_or_index < len(configs):
-            symbol_or_index = configs[symbol_or_index].symbol
-        if isinstance(symbol_or_index, int) or symbol_or_index not in self._markets:
-            symbols = list(self._markets)[:8]
-            raise InvalidInputError(f"unknown market {symbol_or_index!r}; the first of {len(configs)} are {symbols}")
-        return self._markets[symbol_or_index]
+        """The metadata comes from the genesis and the epoch proofs, so no validator can change the scale of a price.
+
+        It is as recent as the client's latest verified answer, so `fetch_markets` makes a later listing known.
+        """
+        epoch, (epoch_number, markets) = self._verifier.history.epochs[-1], self._markets
+        configs = epoch.configuration.exchange.markets
+        if epoch.number != epoch_number:
+            markets = {}
+            for index, config in enumerate(configs):
+                markets[index] = markets[config.symbol] = Market(index, config)
+            self._markets = epoch.number, markets
+        if symbol_or_index not in markets:
+            raise InvalidInputError(
+                f"unknown market {symbol_or_index!r}; the first of {len(configs)} are "
+                f"{[config.symbol for config in configs[:8]]}, and fetch_markets() finds those listed since"
+            )
+        return markets[symbol_or_index]
 
     def sign_actions(self, *actions: Action, key: Key | None = None, expiry_ms: int | None = None) -> Request:
         """Returns one request, which is signed when it is submitted or its id or bytes are first read. Thread-safe.
 
         Its lifetime starts now, and is short for an order.
         """
-        if expiry_ms is None:
-            expiry_ms = time.time_ns() // 1_000_000 + self._get_lifetime_ms(actions)
-        return DeferredRequest(self.session, key or self._get_key(), actions, expiry_ms)
+        return Request.from_draft(self._make_draft(actions, key, expiry_ms))
+
+    def sign_batch(
+        self, *action_lists: Sequence[Action], key: Key | None = None, expiry_ms: int | None = None
+    ) -> list[Request]:
+        """Returns one exported request for each list. On any path, each executes only after its predecessor."""
+        return sign_drafts([self._make_draft(actions, key, expiry_ms) for actions in action_lists])
 
     async def submit_request(self, request: Request, on_update: UpdateCallback | None = None) -> asyncio.Future[Result]:
         """Queues `request`, after waiting while `max_in_flight_requests` are undecided. Cancels have as many again.
@@ -140,26 +160,25 @@ class Client:
         The future ends with a verified Result or a RequestError. Cancelling it does not stop the request.
         `on_update` receives the unverified progress, including pending events and their retractions.
         """
-        prepare_submission(request, self.session)
-        capacity, cancel_all_count = self._capacity, self.session.begin_submission(request)
-        if capacity.locked() and is_cancel_only(request.actions):
-            capacity = self._cancel_capacity
-            self.session.record_overtaking(request)
-        try:
-            await capacity.acquire()
-        except asyncio.CancelledError:
-            if not request.may_be_held:
-                self.session.record_outcome(request)
-            raise
-        if error := self.session.check_overtaking(request, cancel_all_count):
-            capacity.release()
-            raise error
+        self._transport.check_event_loop()
+        check_request(request, self.chain_id)
         if self._transport.is_closed:
-            capacity.release()
             raise ClientClosedError
         future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
-        self.submitter.track_request(request, on_update, Waiter(future, capacity))
-        self.session.end_submission(request)
+        capacity = self._cancel_capacity if self._capacity.locked() and request.is_cancel_only() else self._capacity
+        waiter = Waiter(future, on_update)
+        if has_capacity := not capacity.locked():
+            await capacity.acquire()  # It does not suspend.
+            waiter.capacity = capacity
+        self.submitter.track_request(request, waiter)
+        if not has_capacity:
+            try:
+                await capacity.acquire()
+            except asyncio.CancelledError:
+                future.cancel()
+                self.submitter.withdraw_request(request, waiter)
+                raise
+            self.submitter.grant_capacity(request, waiter, capacity)
         return future
 
     async def execute_actions(
@@ -167,74 +186,202 @@ class Client:
     ) -> Result:
         """Signs and submits one request, and waits for its verified result. An action in it may be rejected."""
         request = self.sign_actions(*actions, key=key)
-        future = await self.submit_request(request, on_update)
         try:
-            return await future
+            return await (await self.submit_request(request, on_update))
         except BaseException as error:
             add_request_note(error, request)
             raise
 
+    async def execute_market_order(
+        self,
+        market: Market | str | int,
+        side: Side,
+        quantity: Number,
+        *,
+        max_slippage: Number = DEFAULT_MAX_SLIPPAGE,
+        exits: Sequence[ExitOrder] = (),
+        key: Key | None = None,
+    ) -> MarketOrderResult:
+        """Fills what the book offers within the fraction `max_slippage` of the proven mark price.
+
+        Raises UnfilledOrderError if that is nothing. After a partial fill, the result has an `unfilled_quantity`.
+        `exits` are a stop-loss and a take-profit for the filled quantity.
+        """
+        index = self._resolve_market_index(market)
+        lots = self.get_market(index).quantity.to_units(quantity)
+        order = make_market_order(index, side, lots, (await self.fetch_market(index)).mark_price, max_slippage)
+        action: Action = attach_exits(order, *exits) if exits else order
+        return summarize_market_order(order, await self.execute_actions(action, key=key))
+
+    async def close_position(
+        self, market: Market | str | int, *, max_slippage: Number = DEFAULT_MAX_SLIPPAGE, key: Key | None = None
+    ) -> MarketOrderResult | None:
+        """Like `execute_market_order`, reduce-only and for the whole position. Returns None if there is none."""
+        index, key = self._resolve_market_index(market), key or self._get_key()
+        owner = key.owner or key.public_key
+        query = AccountQuery(owner, False)
+        account = await self._queries.fetch_state(query, lambda state: state.find_account(owner), is_latest=True)
+        if account is None:
+            raise InvalidInputError(f"key {owner.hex()} has no account; a trade key is used as key.as_trade_key(owner)")
+        if (size := sum(position.size for position in account.positions if position.market == index)) == 0:
+            return None
+        mark_price = (await self.fetch_market(index)).mark_price
+        order = make_market_order(
+            index, "sell" if size > 0 else "buy", min(abs(size), MAX_LOTS), mark_price, max_slippage
+        )
+        order = replace(order, is_reduce_only=True)
+        return summarize_market_order(order, await self.execute_actions(order, key=key))
+
     async def fetch_status(self) -> ValidatorStatus:
-        return await self._queries.fetch_value("/v1/status", queries.STATUS_CODEC.parse_json, needs_recent_commit=False)
+        """Returns one endpoint's unverified description of itself."""
+        return await self._queries.fetch_status()
 
     async def fetch_markets(self) -> list[MarketState]:
-        return (await self._queries.fetch_record("/v1/markets", queries.MARKET_LIST_CODEC.parse_json)).markets
+        return await self._queries.fetch_state(MarketQuery(None), lambda state: state.list_markets())
 
     async def fetch_market(self, market: Market | str | int) -> MarketState:
-        path = f"/v1/markets/{self._resolve_market_index(market)}"
-        return await self._queries.fetch_record(path, queries.MARKET_CODEC.parse_json)
+        index = self._resolve_market_index(market)
+        return await self._queries.fetch_state(MarketQuery(index), lambda state: state.read_market(index))
 
-    async def fetch_book(self, market: Market | str | int, depth: int = 100) -> BookSnapshot:
-        if not 1 <= depth <= MAX_BOOK_DEPTH:
-            raise InvalidInputError(f"depth must be from 1 to {MAX_BOOK_DEPTH}, got {depth}")
-        path = f"/v1/markets/{self._resolve_market_index(market)}/book?depth={depth}"
-        return await self._queries.fetch_record(path, queries.BOOK_CODEC.parse_json)
+    async def fetch_book(self, market: Market | str | int, depth: int = PROVEN_BOOK_DEPTH) -> BookSnapshot:
+        """Returns at most `depth` levels of each side. A result that needs more than the default is unverified."""
+        return await fetch_book(self._queries, self._resolve_market_index(market), depth)
 
     async def fetch_account(self, account_key: bytes | None = None) -> Account | None:
         """Returns the balances and positions, or None if the account does not exist."""
-        path = f"/v1/accounts/{self._resolve_account_key(account_key).hex()}"
-        start_time = time.monotonic()
-        if not self._monitor.is_head_recent():
-            # The head bounds the account's `height`, from which a stream can start.
-            with suppress(TimeoutError):
-                await asyncio.wait_for(self._monitor.refresh_head(), self._transport.settings.query_timeout_s / 2)
-        return await self._queries.find_record(path, queries.ACCOUNT_CODEC.parse_json, time.monotonic() - start_time)
+        key = self._resolve_account_key(account_key)
+        return await self._queries.fetch_state(AccountQuery(key, False), lambda state: state.find_account(key))
 
     async def fetch_open_orders(self, account_key: bytes | None = None) -> OpenOrders:
-        """Reads all pages. Pages of 1,000 orders can come from different heights."""
-        max_order_count = self.genesis.exchange.limits.max_orders_per_account
-        return await self._queries.list_open_orders(self._resolve_account_key(account_key), max_order_count)
+        key = self._resolve_account_key(account_key)
+
+        def read_orders(state: ProvenState) -> OpenOrders:
+            if state.find_account_id(key) is None:
+                message = "key %s has no account; a trade key is used as key.as_trade_key(owner)"
+                self._transport.log_message(logging.WARNING, message, key.hex())
+            return state.read_open_orders(key)
+
+        return await self._queries.fetch_state(AccountQuery(key, True), read_orders)
 
     async def fetch_order(self, client_order_id: int, account_key: bytes | None = None) -> Order | None:
         """Returns None unless the order is open."""
-        return await self._queries.find_open_order(self._make_order_path(client_order_id, account_key))
+        return await self._make_order_lookup(client_order_id, account_key).find_open_order()
 
     async def fetch_order_by_id(self, order_id: int) -> Order | None:
         """Returns None unless the order is open."""
-        return await self._queries.find_open_order(_make_order_id_path(order_id))
+        return await self._make_order_id_lookup(order_id).find_open_order()
 
     async def fetch_order_status(self, client_order_id: int, account_key: bytes | None = None) -> OrderStatus | None:
         """Returns the latest order with this id, open or closed, or None if there has been none."""
-        path = self._make_order_path(client_order_id, account_key)
-        return await self._queries.find_record(path, queries.ORDER_STATUS_CODEC.parse_json)
+        return await self._make_order_lookup(client_order_id, account_key).find_status()
 
     async def fetch_order_status_by_id(self, order_id: int) -> OrderStatus | None:
-        return await self._queries.find_record(_make_order_id_path(order_id), queries.ORDER_STATUS_CODEC.parse_json)
+        return await self._make_order_id_lookup(order_id).find_status()
+
+    async def fetch_candles(
+        self,
+        market: Market | str | int,
+        interval: market_data.CandleInterval = "1m",
+        *,
+        start_ms: int = 0,
+        end_ms: int | None = None,
+        limit: int = 500,
+    ) -> market_data.Candles:
+        """Returns the unverified candles of the last `limit` intervals that open in the range."""
+        filters = market_data.make_filters(None, start_ms, end_ms)
+        return await market_data.fetch_candles(
+            self._queries, self._resolve_market_index(market), interval, filters, limit
+        )
+
+    async def fetch_tickers(self, market: Market | str | int | None = None) -> market_data.Tickers:
+        """Returns the unverified ticker of `market`, or of every market."""
+        return await market_data.fetch_tickers(self._queries, self._resolve_optional_market(market))
+
+    async def fetch_account_key(self, account_id: int) -> bytes | None:
+        """Returns the proven owner key of an account id, or None if there is no such account."""
+        return await blocks.fetch_account_key(self._queries, account_id)
+
+    async def fetch_header(self, height: int) -> ExecutionHeader:
+        """Returns the proven header of the last block at or below `height`, once a later block has committed."""
+        return await blocks.fetch_header(self._queries, height)
+
+    async def fetch_rejected_action(
+        self, update: CommittedEvents | blocks.CommittedBlock, rejection: ActionRejected
+    ) -> Action:
+        """Returns the proven action, with any `client_order_id`, of an account's rejection in a stream's `update`."""
+        for receipt in update.receipts:
+            if rejection.account and receipt.request_id and rejection in decode_events([receipt]):
+                body = await blocks.fetch_request_body(self._queries, update.height, receipt.request_id)
+                return body.actions[rejection.action_index]
+        raise InvalidInputError(f"{rejection} names no account, or is not an event of height {update.height}")
+
+    def iterate_ledger(
+        self,
+        market: Market | str | int | None = None,
+        *,
+        start_ms: int = 0,
+        end_ms: int | None = None,
+        account_key: bytes | None = None,
+    ) -> AsyncGenerator[market_data.LedgerEntry, None]:
+        """Yields each change of the collateral, unverified and the latest first."""
+        route = f"/v1/accounts/{self._resolve_account_key(account_key).hex()}/ledger"
+        filters = market_data.make_filters(self._resolve_optional_market(market), start_ms, end_ms)
+        return market_data.iterate_rows(self._queries, route, "entries", market_data.LEDGER_CODEC, filters)
+
+    def iterate_funding_payments(
+        self,
+        market: Market | str | int | None = None,
+        *,
+        start_ms: int = 0,
+        end_ms: int | None = None,
+        account_key: bytes | None = None,
+    ) -> AsyncGenerator[market_data.FundingPayment, None]:
+        """Like `iterate_ledger`, with one row for each position and funding interval."""
+        route = f"/v1/accounts/{self._resolve_account_key(account_key).hex()}/funding"
+        filters = market_data.make_filters(self._resolve_optional_market(market), start_ms, end_ms)
+        return market_data.iterate_rows(self._queries, route, "payments", market_data.FUNDING_CODEC, filters)
+
+    def iterate_order_history(
+        self,
+        market: Market | str | int | None = None,
+        *,
+        start_ms: int = 0,
+        end_ms: int | None = None,
+        account_key: bytes | None = None,
+    ) -> AsyncGenerator[market_data.OrderRecord, None]:
+        """Like `iterate_ledger`, for the open and closed orders, by their creation."""
+        route = f"/v1/accounts/{self._resolve_account_key(account_key).hex()}/order-history"
+        filters = market_data.make_filters(self._resolve_optional_market(market), start_ms, end_ms)
+        return market_data.iterate_rows(self._queries, route, "orders", market_data.ORDER_HISTORY_CODEC, filters)
+
+    def iterate_trigger_history(
+        self,
+        market: Market | str | int | None = None,
+        *,
+        start_ms: int = 0,
+        end_ms: int | None = None,
+        account_key: bytes | None = None,
+    ) -> AsyncGenerator[market_data.TriggerRecord, None]:
+        """Like `iterate_ledger`, for the trigger orders that fired or were cancelled."""
+        route = f"/v1/accounts/{self._resolve_account_key(account_key).hex()}/trigger-history"
+        filters = market_data.make_filters(self._resolve_optional_market(market), start_ms, end_ms)
+        return market_data.iterate_rows(
+            self._queries, route, "trigger_orders", market_data.TRIGGER_HISTORY_CODEC, filters
+        )
 
     def iterate_trades(self, market: Market | str | int) -> AsyncGenerator[BlockEvents[Fill], None]:
         """Yields the market's verified fills by block, from the latest block backwards, as do the next two methods."""
-        return iterate_market_history(self._streams, self._resolve_market_index(market), Fill)
+        return MarketHistory(self._queries, self._resolve_market_index(market), Fill).iterate_blocks()
 
     def iterate_mark_prices(self, market: Market | str | int) -> AsyncGenerator[BlockEvents[MarkPriceUpdated], None]:
-        index = self._resolve_market_index(market)
-        return iterate_market_history(self._streams, index, MarkPriceUpdated)
+        return MarketHistory(self._queries, self._resolve_market_index(market), MarkPriceUpdated).iterate_blocks()
 
     def iterate_funding(self, market: Market | str | int) -> AsyncGenerator[BlockEvents[FundingApplied], None]:
-        return iterate_market_history(self._streams, self._resolve_market_index(market), FundingApplied)
+        return MarketHistory(self._queries, self._resolve_market_index(market), FundingApplied).iterate_blocks()
 
     def iterate_fills(self, account_key: bytes | None = None) -> AsyncGenerator[BlockFills, None]:
         """Yields the account's verified fills by block, from the latest block backwards."""
-        return self._queries.iterate_fills(self._resolve_account_key(account_key))
+        return iterate_fills(self._queries, self._resolve_account_key(account_key))
 
     def stream_account(
         self, cursor: Cursor | None = None, *, account_key: bytes | None = None, include_pending: bool = False
@@ -243,29 +390,58 @@ class Client:
         key = self._resolve_account_key(account_key)
         return Stream(AccountSubscription(self._streams, key, cursor or Cursor(), include_pending))
 
+    def stream_withdrawals(self, cursor: Cursor | None = None) -> Stream[StreamUpdate]:
+        """Yields each WithdrawalRecorded of all accounts once, from `cursor` or else from the first."""
+        return Stream(WithdrawalSubscription(self._streams, cursor or Cursor()))
+
     def stream_trades(
         self, market: Market | str | int | None = None, cursor: Cursor | None = None, *, include_pending: bool = False
     ) -> Stream[StreamUpdate]:
         """Yields the fills of `market`, or of all markets, from `cursor` or else from the committed height."""
-        if market is None:
-            return Stream(TradeSubscription(self._streams, None, cursor, include_pending))
-        index = self._resolve_market_index(market)
-        return Stream(MarketTradeSubscription(self._streams, index, cursor, include_pending))
+        index = self._resolve_optional_market(market)
+        return Stream(MarketSubscription(self._streams, "trades", index, cursor, include_pending))
 
     def stream_prices(
         self, market: Market | str | int | None = None, cursor: Cursor | None = None, *, include_pending: bool = False
     ) -> Stream[StreamUpdate]:
         """Like `stream_trades`, for the MarkPriceUpdated, FundingApplied and MarketStatusChanged events."""
-        index = None if market is None else self._resolve_market_index(market)
-        return Stream(MarketPriceSubscription(self._streams, index, cursor, include_pending))
+        index = self._resolve_optional_market(market)
+        return Stream(MarketSubscription(self._streams, "prices", index, cursor, include_pending))
 
-    def stream_book(self, market: Market | str | int) -> Stream[Book]:
-        """Yields the latest whole book, as of now and then after changes or an idle interval. Treat it as read-only."""
-        return Stream(BookSubscription(self._streams, self._resolve_market_index(market)))
+    def stream_book(self, market: Market | str | int, depth: int | None = PROVEN_BOOK_DEPTH) -> Stream[Book]:
+        """Yields the latest book, as of now and then after changes or an idle interval. Treat it as read-only.
 
-    def _get_lifetime_ms(self, actions: Sequence[Action]) -> int:
-        lifetime_s = self.settings.request_lifetime_s
-        if contains_order(actions):
+        With a `depth` above the default, or None for the whole book, it is unverified.
+        """
+        return Stream(make_book_subscription(self._streams, self._resolve_market_index(market), depth))
+
+    def stream_candles(
+        self, market: Market | str | int, interval: market_data.CandleInterval = "1m"
+    ) -> Stream[market_data.Candles]:
+        """Yields the previous and the open candle, unverified, every 250 ms."""
+        return Stream(market_data.CandleSubscription(self._streams, self._resolve_market_index(market), interval))
+
+    def stream_blocks(self, after: ExecutionHeader | None = None) -> Stream[blocks.CommittedBlock]:
+        """Yields every block after the header `after`, or else from the committed height, with all its events."""
+        if after is not None:
+            check_type("after", after, ExecutionHeader, "fetch_header or an earlier block")
+        return Stream(blocks.BlockSubscription(self._streams, after))
+
+    def _make_draft(self, actions: Sequence[Action], key: Key | None, expiry_ms: int | None) -> RequestDraft:
+        if expiry_ms is not None:
+            return RequestDraft(key or self._get_key(), self.chain_id, actions, expiry_ms, expiry_ms)
+        now_ms, cancel_lifetime_ms = time.time_ns() // 1_000_000, self.genesis.max_request_lifetime_ms
+        if self.settings.request_lifetime_s is not None:
+            cancel_lifetime_ms = self._get_lifetime_ms(has_order=False)
+        lifetime_ms = self._get_lifetime_ms(
+            any(isinstance(action, (PlaceOrder, ReplaceOrder, PlaceBracketOrder)) for action in actions)
+        )
+        key = key or self._get_key()
+        return RequestDraft(key, self.chain_id, actions, now_ms + lifetime_ms, now_ms + cancel_lifetime_ms)
+
+    def _get_lifetime_ms(self, has_order: bool) -> int:
+        lifetime_s = self.settings.request_lifetime_s or REQUEST_LIFETIME_S
+        if has_order:
             default_s = max(ORDER_LIFETIME_S, MIN_LIFETIME_INTERVAL_COUNT * self.genesis.block_interval_ms / 1000)
             lifetime_s = self.settings.order_lifetime_s or min(lifetime_s, default_s)
         else:
@@ -274,9 +450,13 @@ class Client:
         # Half of the chain's limit allows for the difference between the clocks.
         return min(int(lifetime_s * 1000), self.genesis.max_request_lifetime_ms // 2)
 
-    def _make_order_path(self, client_order_id: int, account_key: bytes | None) -> str:
+    def _make_order_lookup(self, client_order_id: int, account_key: bytes | None) -> OrderLookup:
         _check_order_id("client_order_id", client_order_id)
-        return f"/v1/accounts/{self._resolve_account_key(account_key).hex()}/orders/{client_order_id}"
+        return OrderLookup(self._queries, ClientOrderQuery(self._resolve_account_key(account_key), client_order_id))
+
+    def _make_order_id_lookup(self, order_id: int) -> OrderLookup:
+        _check_order_id("order_id", order_id)
+        return OrderLookup(self._queries, OrderQuery(order_id))
 
     def _get_key(self) -> Key:
         if self.key is None:
@@ -285,6 +465,9 @@ class Client:
 
     def _resolve_market_index(self, market: Market | str | int) -> int:
         return (market if isinstance(market, Market) else self.get_market(market)).index
+
+    def _resolve_optional_market(self, market: Market | str | int | None) -> int | None:
+        return None if market is None else self._resolve_market_index(market)
 
     def _resolve_account_key(self, account_key: bytes | None) -> bytes:
         if account_key is None:

@@ -1,12 +1,11 @@
 """The binary encoding and the JSON form of docs/encoding.md, derived from type annotations.
 
-A record is a dataclass, a variant is a union of dataclasses and an enumeration is a `Literal` of strings. Fields,
-alternatives and values are declared in the order of the specification.
+A record is a dataclass, a variant is a union of dataclasses with a `JSON_TYPE`, and an enumeration is a `Literal` of
+strings. Fields, alternatives and values are declared in the order of the specification.
 """
 
 import dataclasses
 import itertools
-import re
 from collections.abc import Callable, Iterator
 from types import NoneType, UnionType
 from typing import Annotated, Any, Generic, Literal, TypeVar, Union, get_args, get_origin, get_type_hints
@@ -25,6 +24,9 @@ Bytes64 = Annotated[bytes, 64]
 
 # A decoded element takes up to 50 times its encoding, so a limit on the bytes alone does not bound the memory.
 MAX_LIST_LENGTH = 1 << 18
+MAX_PREFIX_COUNT = 16
+# An enumeration that ends with this value decodes the values of later releases as it.
+UNKNOWN_VALUE = "unknown"
 
 T = TypeVar("T")
 
@@ -129,11 +131,19 @@ def _make_enumeration_format(values: tuple[Any, ...]) -> _Format:
             raise ValueError(f"expected one of {values}, got {value!r}")
         return values.index(value)
 
-    # Every enumeration and variant has fewer than 128 values, so its index is one byte.
+    def write(output: bytearray, value: Any) -> None:
+        output.append(get_index(value))
+
+    def read_extensible(data: bytes, offset: int) -> tuple[Any, int]:
+        index, offset = read_varint(data, offset)
+        return values[index] if index < len(values) else UNKNOWN_VALUE, offset
+
+    if values[-1] == UNKNOWN_VALUE:
+        check_string = _make_string_format().parse_json
+        return _Format(write, read_extensible, lambda value: value if check_string(value) in values else UNKNOWN_VALUE)
+    # Every enumeration and variant has fewer than 128 known values, so its index is one byte.
     return _Format(
-        lambda output, value: output.append(get_index(value)),
-        lambda data, offset: (values[data[offset]], offset + 1),
-        lambda value: values[get_index(value)],
+        write, lambda data, offset: (values[data[offset]], offset + 1), lambda value: values[get_index(value)]
     )
 
 
@@ -169,10 +179,10 @@ def _make_optional_format(content: _Format) -> _Format:
     return _Format(write, read, lambda value: None if value is None else content.parse_json(value))
 
 
-def _make_variant_format(alternatives: tuple[type, ...], max_list_length: int) -> _Format:
+def _make_variant_format(alternatives: tuple[Any, ...], max_list_length: int) -> _Format:
     formats = [_make_format(alternative, max_list_length) for alternative in alternatives]
     indexes = {alternative: index for index, alternative in enumerate(alternatives)}
-    json_types = [re.sub("(?<=.)([A-Z])", r"_\1", alternative.__name__).lower() for alternative in alternatives]
+    json_types = [alternative.JSON_TYPE for alternative in alternatives]
 
     def write(output: bytearray, value: Any) -> None:
         index = indexes.get(type(value))
@@ -186,6 +196,52 @@ def _make_variant_format(alternatives: tuple[type, ...], max_list_length: int) -
         lambda data, offset: formats[data[offset]].read(data, offset + 1),
         lambda value: formats[json_types.index(value["type"])].parse_json(value),
     )
+
+
+def _make_extensible_variant_format(alternatives: tuple[Any, ...], max_list_length: int) -> _Format:
+    """The last alternative holds those of later releases: their index, their leading fields and their encoding."""
+    *known_types, unknown_type = alternatives
+    first_index = unknown_type.FIRST_DELIMITED_INDEX
+    (prefix_type,) = get_args(list_encoded_fields(unknown_type)[1][1])
+    prefix_counts = [[hint for _, hint in list_encoded_fields(entry)].count(prefix_type) for entry in known_types]
+    formats = [_make_format(alternative, max_list_length) for alternative in known_types]
+    plain = _make_variant_format(tuple(known_types), max_list_length)
+    prefix, content = _make_format(prefix_type, max_list_length), _make_bytes_format(None)
+
+    def write(output: bytearray, value: Any) -> None:
+        if type(value) is unknown_type:
+            index, prefixes, fields = (getattr(value, field.name) for field in dataclasses.fields(value))
+            prefix_count = len(prefixes)
+        else:
+            plain.write(encoded := bytearray(), value)
+            if (index := encoded[0]) < first_index:
+                output += encoded
+                return
+            prefix_count, fields = prefix_counts[index], bytes(encoded[1:])
+        write_varint(output, index)
+        write_varint(output, prefix_count)
+        content.write(output, fields)
+
+    def read(data: bytes, offset: int) -> tuple[Any, int]:
+        if (index := data[offset]) < first_index:
+            return formats[index].read(data, offset + 1)
+        index, offset = read_varint(data, offset)
+        prefix_count, offset = read_varint(data, offset)
+        fields, offset = content.read(data, offset)
+        if index < len(formats):
+            value, size = formats[index].read(fields, 0)
+            if (prefix_count, size) != (prefix_counts[index], len(fields)):
+                raise ValueError(f"{type(value).__name__} has prefix count {prefix_count} and length {len(fields)}")
+            return value, offset
+        if prefix_count > MAX_PREFIX_COUNT:
+            raise ValueError(f"alternative {index} has prefix count {prefix_count}; the limit is {MAX_PREFIX_COUNT}")
+        prefixes, size = [], 0
+        for _ in range(prefix_count):
+            value, size = prefix.read(fields, size)
+            prefixes.append(value)
+        return unknown_type(index, prefixes, fields), offset
+
+    return _Format(write, read, plain.parse_json)
 
 
 def list_encoded_fields(record_type: type) -> list[tuple[str, Any]]:
@@ -225,6 +281,8 @@ def _make_record_format(record_type: type, max_list_length: int) -> _Format:
 
 def _make_format(hint: Any, max_list_length: int) -> _Format:
     origin, arguments = get_origin(hint), get_args(hint)
+    if origin is Annotated and arguments[1] == "variant":
+        return _make_variant_format(arguments[:1], max_list_length)
     if origin is Annotated:
         return _make_integer_format(arguments[1]) if arguments[0] is int else _make_bytes_format(arguments[1])
     if origin is Literal:
@@ -234,6 +292,8 @@ def _make_format(hint: Any, max_list_length: int) -> _Format:
     if origin in (Union, UnionType):
         if arguments[-1] is NoneType:
             return _make_optional_format(_make_format(arguments[0], max_list_length))
+        if hasattr(arguments[-1], "FIRST_DELIMITED_INDEX"):
+            return _make_extensible_variant_format(arguments, max_list_length)
         return _make_variant_format(arguments, max_list_length)
     if hint is bool:
         return _make_enumeration_format((False, True))
@@ -246,7 +306,16 @@ class Codec(Generic[T]):
     """Converts values of the type `hint`."""
 
     def __init__(self, hint: object, max_list_length: int = MAX_LIST_LENGTH) -> None:
+        self._hint = hint
         self._format = _make_format(hint, max_list_length)
+        self._codecs = {max_list_length: self}
+
+    def scale_list_limit(self, scale: int) -> "Codec[T]":
+        """Returns a codec of the same type for lists of up to `scale` times MAX_LIST_LENGTH."""
+        max_list_length = scale * MAX_LIST_LENGTH
+        if max_list_length not in self._codecs:
+            self._codecs[max_list_length] = Codec(self._hint, max_list_length)
+        return self._codecs[max_list_length]
 
     def encode_value(self, value: T) -> bytes:
         output = bytearray()

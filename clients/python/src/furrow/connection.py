@@ -1,13 +1,15 @@
 """One WebSocket connection, which ends when its validator fails, lies or stops answering pings."""
 
 import asyncio
+import struct
 from abc import ABC, abstractmethod
 from contextlib import suppress
-from socket import SHUT_RDWR
+from socket import SO_LINGER, SOL_SOCKET
 
 import aiohttp
 
 from furrow import frames
+from furrow.epoch_download import find_frame_certificate
 from furrow.errors import ClientClosedError, ListLengthError, ProtocolError, SizeLimitError
 from furrow.transport import ENDPOINT_ERRORS, MAX_MESSAGE_BYTES, Transport, convert_library_errors
 
@@ -27,6 +29,10 @@ class _MessageLimiter(asyncio.Protocol):
             raise ConnectionError("the WebSocket ended after its handshake")
         self._transport, self._protocol = connection.transport, connection.protocol
         self._transport.set_protocol(self)
+
+    def abort_transport(self) -> None:
+        with suppress(AttributeError):  # asyncio has already released a closed transport.
+            self._transport.abort()
 
     def data_received(self, data: bytes) -> None:
         if self.byte_count > self._owner.max_message_bytes:
@@ -52,7 +58,8 @@ class _MessageLimiter(asyncio.Protocol):
 class Connection(ABC):
     """Connects when it is constructed. Subclasses supply the frames to send and handle those that arrive.
 
-    The reader never waits for the writer or for a consumer, so aiohttp queues at most one read of the socket.
+    The reader never waits for the writer or for a consumer, so aiohttp queues at most one read of the socket,
+    or `max_message_bytes` while epoch proofs are fetched.
     """
 
     def __init__(self, transport: Transport, endpoint: str) -> None:
@@ -96,13 +103,14 @@ class Connection(ABC):
         self.wake_writer()
 
     async def _run_connection(self) -> None:
-        socket, tasks = None, []
+        limiter, tasks = None, []
         try:
             with convert_library_errors():
                 socket = await self._transport.open_socket(self.endpoint, self.max_message_bytes)
+                limiter = _MessageLimiter(socket, self)
                 self.is_open = True
                 self.received_count += 1
-                loops = (self._read_messages(socket), self._write_messages(socket), self._check_liveness())
+                loops = (self._read_messages(socket, limiter), self._write_messages(socket), self._check_liveness())
                 tasks = [asyncio.create_task(loop) for loop in loops]
                 finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
                 finished_tasks.pop().result()
@@ -117,20 +125,19 @@ class Connection(ABC):
         except ClientClosedError:
             pass
         finally:
-            for task in tasks:
-                task.cancel()
-            await asyncio.gather(*tasks, return_exceptions=True)
-            if socket is not None:
-                await _close_socket(socket)
+            if limiter is not None:
+                await _close_socket(socket, limiter, tasks)
 
-    async def _read_messages(self, socket: aiohttp.ClientWebSocketResponse) -> None:
-        decode_frame = frames.get_server_frame_codec(self._list_length_scale).decode_value
-        limiter = _MessageLimiter(socket, self)
+    async def _read_messages(self, socket: aiohttp.ClientWebSocketResponse, limiter: _MessageLimiter) -> None:
+        decode_frame = frames.SERVER_FRAME_CODEC.scale_list_limit(self._list_length_scale).decode_value
         while True:
             limiter.byte_count = 0
             kind, data, _ = await socket.receive()
             if kind is aiohttp.WSMsgType.BINARY:
-                self.handle_frame(decode_frame(data), len(data))
+                frame = decode_frame(data)
+                if self._transport.settings.verify_proofs or isinstance(frame, frames.StateFrame):
+                    await self._transport.epoch_downloader.fetch_epochs_of(self.endpoint, find_frame_certificate(frame))
+                self.handle_frame(frame, len(data))
             elif kind is aiohttp.WSMsgType.PONG:
                 continue
             elif kind is aiohttp.WSMsgType.PING:
@@ -169,12 +176,19 @@ class Connection(ABC):
         raise TimeoutError(f"no message and no pong for {silence_s} s")
 
 
-async def _close_socket(socket: aiohttp.ClientWebSocketResponse) -> None:
-    stream_socket = socket.get_extra_info("socket")
-    with suppress(TimeoutError):
-        async with asyncio.timeout(CLOSE_TIMEOUT_S):
-            await socket.close()
-    # asyncio keeps a closed transport until its output is written, which is forever if the peer does not read.
-    if stream_socket is not None:
-        with suppress(OSError):
-            stream_socket.shutdown(SHUT_RDWR)
+async def _close_socket(
+    socket: aiohttp.ClientWebSocketResponse, limiter: _MessageLimiter, tasks: list[asyncio.Task[None]]
+) -> None:
+    """Cancels `tasks`, and discards the output that asyncio and the kernel would keep until the peer reads it."""
+    if (stream_socket := socket.get_extra_info("socket")) is not None:
+        with suppress(OSError):  # It is already closed.
+            stream_socket.setsockopt(SOL_SOCKET, SO_LINGER, struct.pack("ii", 1, 0))
+    try:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        # In a task that was cancelled, `asyncio.timeout` of Python 3.11.2 raises CancelledError.
+        with suppress(TimeoutError):
+            await asyncio.wait_for(socket.close(), CLOSE_TIMEOUT_S)
+    finally:
+        limiter.abort_transport()

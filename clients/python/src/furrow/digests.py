@@ -4,6 +4,7 @@ from hashlib import sha256
 
 GENESIS_DOMAIN = b"\x10"
 REQUEST_DOMAIN = b"\x11"
+BLOCK_DOMAIN = b"\x13"
 HEADER_DOMAIN = b"\x14"
 VOTE_DOMAIN = b"\x17"
 

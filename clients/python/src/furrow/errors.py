@@ -1,12 +1,10 @@
 """The exceptions of this package."""
 
-from typing import TYPE_CHECKING, Any
-
-if TYPE_CHECKING:
-    from furrow.requests import Request
+from typing import Any
 
 # What a trader can do about the rejections whose name does not say it.
 _REJECTION_REMEDIES = {
+    "unknown_recipient": "no account has this key; check it, or use TransferAndCreateAccount",
     "market_stale": "the market is paused, and takes only passive resting orders. If fetch_market gives the status "
     "mark_lagging or disputed, retry in a second; if stale, a majority of the oracles must publish a price",
 }
@@ -55,35 +53,6 @@ class ProofError(ProtocolError):
     """A proof does not verify against the genesis."""
 
 
-class RequestError(FurrowError):
-    """`request` ended without a result."""
-
-    def __init__(self, message: str, request: "Request") -> None:
-        super().__init__(message)
-        self.request = request
-
-
-class RequestExpiredError(RequestError):
-    """Final: the request did not execute and never will, according to at least one correct validator."""
-
-
-class OutcomeUnknownError(RequestError):
-    """Not a failure: the request may have executed. Submit `request` again to learn its outcome."""
-
-
-class RequestRefusedError(OutcomeUnknownError):
-    """Every validator that got the request refused it, the last with `code`, so no correct validator holds it.
-
-    A new request can succeed after `retry_after_s`, which is None if waiting cannot help.
-    With several endpoints, the request is also invalid, was never sent, or has expired.
-    """
-
-    def __init__(self, message: str, request: "Request", code: str, retry_after_s: float | None) -> None:
-        super().__init__(message, request)
-        self.code = code
-        self.retry_after_s = retry_after_s
-
-
 class ActionRejectedError(FurrowError):
     """Final: the request committed, and the exchange rejected an action."""
 
@@ -93,6 +62,16 @@ class ActionRejectedError(FurrowError):
         super().__init__(f"the action at index {action_index} was rejected: {reason}{order}{remedy}")
         self.client_order_id = client_order_id
         self.action_index = action_index
+        self.reason = reason
+
+
+class UnfilledOrderError(FurrowError):
+    """Final: a market order committed, and filled nothing."""
+
+    def __init__(self, limit_price: int, reason: str | None) -> None:
+        cause = "the book has no order within max_slippage" if reason == "expired" else reason
+        super().__init__(f"the market order filled nothing at its limit price of {limit_price} ticks: {cause}")
+        self.limit_price = limit_price
         self.reason = reason
 
 

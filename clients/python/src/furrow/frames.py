@@ -1,13 +1,112 @@
-"""The messages of the WebSocket API."""
+# Generated from docs/schema.json by `make schema`. Do not edit.
+"""The messages of the client API."""
 
 from dataclasses import dataclass
-from functools import cache
 from typing import Literal
 
 from furrow.actions import Side
-from furrow.codec import I64, MAX_LIST_LENGTH, U16, U32, U64, Bytes24, Bytes32, Codec
+from furrow.codec import I64, U16, U32, U64, Bytes24, Bytes32, Codec
 from furrow.events import Event
-from furrow.proofs import EventProof, FinalityProof, PageProof
+from furrow.proof_records import EventProof, FinalityProof, PageProof, StateProof, StateQuery
+
+
+@dataclass(slots=True)
+class SubmitFrame:
+    JSON_TYPE = "submit"
+    requests: list[bytes]
+    send_pending_results: bool
+
+
+@dataclass(slots=True)
+class WatchFrame:
+    JSON_TYPE = "watch"
+    request_ids: list[Bytes24]
+
+
+@dataclass(frozen=True, slots=True)
+class AccountStream:
+    JSON_TYPE = "account"
+    key: Bytes32
+
+
+@dataclass(frozen=True, slots=True)
+class BookStream:
+    JSON_TYPE = "book"
+    market: U16
+
+
+@dataclass(frozen=True, slots=True)
+class TradeStream:
+    JSON_TYPE = "trades"
+    market: U16 | None
+
+
+@dataclass(frozen=True, slots=True)
+class PriceStream:
+    JSON_TYPE = "prices"
+    market: U16 | None
+
+
+@dataclass(frozen=True, slots=True)
+class StateStream:
+    JSON_TYPE = "state"
+    query: StateQuery
+    interval_ms: U32
+
+
+@dataclass(frozen=True, slots=True)
+class CandleStream:
+    JSON_TYPE = "candles"
+    market: U16
+    interval: str
+
+
+@dataclass(frozen=True, slots=True)
+class BlockStream:
+    JSON_TYPE = "blocks"
+
+
+@dataclass(frozen=True, slots=True)
+class WithdrawalStream:
+    JSON_TYPE = "withdrawals"
+
+
+Stream = (
+    AccountStream | BookStream | TradeStream | PriceStream | StateStream | CandleStream | BlockStream | WithdrawalStream
+)
+
+
+@dataclass(slots=True)
+class SubscribeFrame:
+    JSON_TYPE = "subscribe"
+    stream: Stream
+    from_height: U64 | None
+    send_pending_results: bool
+    send_proofs: bool
+
+
+@dataclass(slots=True)
+class UnsubscribeFrame:
+    JSON_TYPE = "unsubscribe"
+    stream: Stream
+
+
+@dataclass(slots=True)
+class ConfigureFrame:
+    JSON_TYPE = "configure"
+    finality_interval_ms: U32
+    book_interval_ms: U32
+    omit_repeated_signatures: bool
+
+
+ClientFrame = SubmitFrame | WatchFrame | SubscribeFrame | UnsubscribeFrame | ConfigureFrame
+
+
+@dataclass(slots=True)
+class AcceptedFrame:
+    JSON_TYPE = "accepted"
+    request_ids: list[Bytes24]
+
 
 ErrorCode = Literal[
     "no_quorum",
@@ -28,70 +127,13 @@ ErrorCode = Literal[
     "slow_reader",
     "too_many_subscriptions",
     "clock_skew",
+    "superseded",
 ]
-
-
-@dataclass(frozen=True, slots=True)
-class AccountStream:
-    key: Bytes32
-
-
-@dataclass(frozen=True, slots=True)
-class BookStream:
-    market: U16
-
-
-@dataclass(frozen=True, slots=True)
-class TradeStream:
-    market: U16 | None
-
-
-@dataclass(frozen=True, slots=True)
-class PriceStream:
-    market: U16 | None
-
-
-Stream = AccountStream | BookStream | TradeStream | PriceStream
-
-
-@dataclass(slots=True)
-class SubmitFrame:
-    requests: list[bytes]
-    send_pending_results: bool
-
-
-@dataclass(slots=True)
-class WatchFrame:
-    request_ids: list[Bytes24]
-
-
-@dataclass(slots=True)
-class SubscribeFrame:
-    stream: Stream
-    from_height: U64 | None
-    send_pending_results: bool
-    send_proofs: bool
-
-
-@dataclass(slots=True)
-class UnsubscribeFrame:
-    stream: Stream
-
-
-@dataclass(slots=True)
-class ConfigureFrame:
-    finality_interval_ms: U32
-    book_interval_ms: U32
-    omit_repeated_signatures: bool
-
-
-@dataclass(slots=True)
-class AcceptedFrame:
-    request_ids: list[Bytes24]
 
 
 @dataclass(slots=True)
 class RefusedFrame:
+    JSON_TYPE = "refused"
     request_ids: list[Bytes24]
     code: ErrorCode
     retry_after_ms: U32
@@ -100,6 +142,7 @@ class RefusedFrame:
 
 @dataclass(slots=True)
 class PendingFrame:
+    JSON_TYPE = "pending"
     height: U64
     block_id: Bytes32
     receipts: bytes
@@ -107,11 +150,13 @@ class PendingFrame:
 
 @dataclass(slots=True)
 class RetractedFrame:
+    JSON_TYPE = "retracted"
     block_id: Bytes32
 
 
 @dataclass(slots=True)
 class CommittedFrame:
+    JSON_TYPE = "committed"
     finality: FinalityProof
     pages: list[PageProof]
     request_ids: list[Bytes24]
@@ -119,11 +164,13 @@ class CommittedFrame:
 
 @dataclass(slots=True)
 class ExpiredFrame:
+    JSON_TYPE = "expired"
     request_ids: list[Bytes24]
 
 
 @dataclass(slots=True)
 class UnknownFrame:
+    JSON_TYPE = "unknown"
     request_ids: list[Bytes24]
 
 
@@ -142,6 +189,7 @@ class BookInfo:
 
 @dataclass(slots=True)
 class SubscribedFrame:
+    JSON_TYPE = "subscribed"
     stream: Stream
     from_height: U64
     book: BookInfo | None
@@ -156,6 +204,7 @@ class BookChange:
 
 @dataclass(slots=True)
 class StreamFrame:
+    JSON_TYPE = "stream"
     stream: Stream
     from_height: U64
     height: U64
@@ -168,6 +217,7 @@ class StreamFrame:
 
 @dataclass(slots=True)
 class PendingStreamFrame:
+    JSON_TYPE = "pending_stream"
     stream: Stream
     height: U64
     block_id: Bytes32
@@ -177,6 +227,7 @@ class PendingStreamFrame:
 
 @dataclass(slots=True)
 class UnsubscribedFrame:
+    JSON_TYPE = "unsubscribed"
     stream: Stream
     from_height: U64 | None
     code: ErrorCode | None
@@ -185,10 +236,40 @@ class UnsubscribedFrame:
 
 @dataclass(slots=True)
 class FinalityFrame:
+    JSON_TYPE = "finality"
     finality: FinalityProof
 
 
-ClientFrame = SubmitFrame | WatchFrame | SubscribeFrame | UnsubscribeFrame | ConfigureFrame
+@dataclass(slots=True)
+class StateFrame:
+    JSON_TYPE = "state"
+    query: StateQuery
+    finality: FinalityProof
+    proof: StateProof
+
+
+@dataclass(slots=True)
+class Candle:
+    open_time_ms: U64
+    open: U32
+    high: U32
+    low: U32
+    close: U32
+    volume: U64
+    notional: I64
+    trade_count: U64
+
+
+@dataclass(slots=True)
+class CandleFrame:
+    JSON_TYPE = "candles"
+    stream: Stream
+    height: U64
+    time_ms: U64
+    is_complete: bool
+    candles: list[Candle]
+
+
 ServerFrame = (
     AcceptedFrame
     | RefusedFrame
@@ -202,13 +283,9 @@ ServerFrame = (
     | PendingStreamFrame
     | UnsubscribedFrame
     | FinalityFrame
+    | StateFrame
+    | CandleFrame
 )
 
-
-@cache
-def get_server_frame_codec(list_length_scale: int) -> Codec[ServerFrame]:
-    return Codec(ServerFrame, list_length_scale * MAX_LIST_LENGTH)
-
-
 CLIENT_FRAME_CODEC: Codec[ClientFrame] = Codec(ClientFrame)
-SERVER_FRAME_CODEC = get_server_frame_codec(1)
+SERVER_FRAME_CODEC: Codec[ServerFrame] = Codec(ServerFrame)

@@ -6,9 +6,11 @@ from os import PathLike
 from pathlib import Path
 from typing import Any, Literal
 
-from furrow.codec import I32, I64, U8, U32, Bytes32, Codec
+from furrow.codec import I32, I64, U8, U32, U64, Bytes32, Codec
 from furrow.digests import GENESIS_DOMAIN, compute_digest
 from furrow.errors import InvalidInputError, ProtocolError
+
+VERSION_1_TEST_CHAIN_NAME = "furrow-test"
 
 CommitRule = Literal["three_chain", "two_chain"]
 
@@ -45,6 +47,16 @@ class ExchangeLimits:
 
 
 @dataclass(slots=True)
+class ResourcePrices:
+    """The defaults apply to format_version 1, which lacks these parameters."""
+
+    entry_fee_micros: U64 = 1_000_000
+    equity_per_order_micros: U64 = 1_000_000
+    min_position_margin_micros: U64 = 1_000_000
+    collateral_per_action_rate_micros: U64 = 100_000_000
+
+
+@dataclass(slots=True)
 class ExchangeConfig:
     collateral_decimals: U8
     markets: list[MarketConfig]
@@ -73,8 +85,10 @@ class _ChainConfig:
 
 @dataclass(slots=True)
 class Genesis(_ChainConfig):
-    """The parameters that every format_version has. `members` is the parsed file, with all other parameters."""
+    """The parameters that every format_version has or implies. `members` is the parsed file, with all others."""
 
+    resource_prices: ResourcePrices
+    is_initial_price_tradable: bool
     chain_id: bytes
     members: dict[str, Any] = field(repr=False)
 
@@ -96,7 +110,9 @@ class _ChainConfigV1(_ChainConfig):
     exchange: _ExchangeConfigV1
 
 
-_CODECS: dict[int, Codec[_ChainConfig]] = {1: Codec(_ChainConfigV1), 2: Codec(_ChainConfig), 3: Codec(_ChainConfig)}
+_RESOURCE_PRICES_CODEC: Codec[ResourcePrices] = Codec(ResourcePrices)
+_CODECS: dict[int, Codec[_ChainConfig]] = {1: Codec(_ChainConfigV1)}
+_CODECS |= dict.fromkeys((2, 3, 4), Codec(_ChainConfig))
 
 
 def _compute_chain_id(config: _ChainConfig, members: dict[str, Any]) -> bytes:
@@ -124,7 +140,14 @@ def parse_genesis(document: object, expected_chain_id: str | None = None) -> Gen
         if expected is not None and str(expected).lower() != chain_id.hex():
             raise ValueError(f"its content has chain_id {chain_id.hex()}, expected {expected}")
     parameters = {entry.name: getattr(config, entry.name) for entry in fields(config)}
-    return Genesis(**parameters, chain_id=chain_id, members=members)
+    if version == 1:
+        prices, is_tradable = ResourcePrices(), config.chain_name == VERSION_1_TEST_CHAIN_NAME
+    else:
+        prices = _RESOURCE_PRICES_CODEC.parse_json(members["exchange"].get("resource_prices"))
+        is_tradable = members["exchange"].get("is_initial_price_tradable") is True
+    return Genesis(
+        **parameters, resource_prices=prices, is_initial_price_tradable=is_tradable, chain_id=chain_id, members=members
+    )
 
 
 def load_genesis(path: str | PathLike[str], expected_chain_id: str | None = None) -> Genesis:

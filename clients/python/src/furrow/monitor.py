@@ -9,8 +9,9 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from furrow.errors import ClientClosedError
-from furrow.proofs import FINALITY_CODEC, ProofVerifier
-from furrow.queries import STATUS_CODEC
+from furrow.proof_records import FINALITY_CODEC
+from furrow.proofs import ProofVerifier
+from furrow.query_results import STATUS_CODEC
 from furrow.transport import ENDPOINT_ERRORS, Transport
 
 PROBE_INTERVAL_S = 0.5
@@ -67,6 +68,7 @@ class ChainMonitor:
 
     async def refresh_head(self) -> int:
         """Raises the proven height. Returns how many current endpoints answered, and waits for `agreement_count`."""
+        self._transport.check_event_loop()
         now = time.monotonic()
         if self._refresh is None or self._refresh.done() or now > self._refresh_time + MAX_SHARED_REFRESH_AGE_S:
             self._refresh, self._refresh_time = asyncio.create_task(self._count_current_endpoints()), now

@@ -1,22 +1,25 @@
-"""Signed requests, and what a caller learns about them."""
+"""Requests and their signed versions."""
 
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
-from functools import cached_property
-from typing import cast
+import os
+import secrets
+from collections import abc
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, NamedTuple, Self
 
-from furrow.actions import Action, CancelOrder, Deposit, DepositOnce, PlaceOrder, ReplaceOrder, UpdateOraclePrices
-from furrow.codec import U64, Bytes32, Codec, read_varint, write_varint
+from furrow.actions import ACTION_CODEC, Action, Sequence
+from furrow.codec import U64, Bytes32, Codec, write_varint
 from furrow.digests import REQUEST_DOMAIN, compute_digest
-from furrow.errors import ActionRejectedError, FurrowError, InvalidInputError, check_type
-from furrow.events import EVENT_CODEC, ActionRejected, Event
-from furrow.frames import ErrorCode
+from furrow.errors import FurrowError, InvalidInputError, ProtocolError, check_type
 from furrow.keys import KEY_BYTES, SIGNATURE_BYTES, Key
-from furrow.proofs import EventProof
+from furrow.payload import EncodedActions, Payload
 
 MAX_ACTIONS = 256
 MAX_REQUEST_BYTES = 16384
 _DIGEST_PREFIX_BYTES = 16
+_MAX_VARINT_BYTES = 10
+# Of all but the actions: two keys, four integers, two tags, the action count and the signature.
+_MAX_ENVELOPE_BYTES = 2 * KEY_BYTES + 4 * _MAX_VARINT_BYTES + 4 + SIGNATURE_BYTES
 
 
 @dataclass(slots=True)
@@ -31,162 +34,226 @@ class RequestBody:
 REQUEST_BODY_CODEC: Codec[RequestBody] = Codec(RequestBody)
 
 
-def _get_nonce_offset(body: bytes) -> int:
-    return KEY_BYTES + 1 + (KEY_BYTES if body[KEY_BYTES] else 0)
-
-
-@dataclass
-class Request:
-    """A signed request. It executes at most once, however often it is submitted."""
-
+class SignedRequest(NamedTuple):
     request_id: bytes
-    encoded: bytes = field(repr=False)
-    # False from the signing until the submission. It is not a field, so it is true in a copy or a restored request.
-    may_be_held = True
-    # The key, if a client of this process has signed the request with a session nonce. It is no field either.
-    session_key = cast(Key | None, None)
-
-    def __reduce__(self) -> tuple[type["Request"], tuple[bytes, bytes]]:
-        return Request, (self.request_id, self.encoded)
+    encoded: bytes
 
     @property
     def expiry_ms(self) -> int:
         return int.from_bytes(self.request_id[_DIGEST_PREFIX_BYTES:], "big")
 
+    def decode_body(self) -> tuple[RequestBody, Sequence | None]:
+        """Returns the body without its final Sequence, and that action."""
+        try:
+            body = REQUEST_BODY_CODEC.decode_value(self.encoded[:-SIGNATURE_BYTES])
+        except ProtocolError as error:
+            raise InvalidInputError(f"request {self.request_id.hex()}: {error}") from None
+        if body.actions and isinstance(sequence := body.actions[-1], Sequence):
+            body.actions.pop()
+            return body, sequence
+        return body, None
+
+
+def sign_body(
+    key: Key, chain_id: bytes, actions: EncodedActions, expiry_ms: int, nonce: int, sequence: Sequence | None
+) -> SignedRequest:
+    body = bytearray(key.public_key + (b"\x00" if key.owner is None else b"\x01" + key.owner))
+    write_varint(body, nonce)
+    write_varint(body, expiry_ms)
+    write_varint(body, actions.count + (sequence is not None))
+    body += actions.data
+    if sequence is not None:
+        body += ACTION_CODEC.encode_value(sequence)
+    digest = compute_digest(REQUEST_DOMAIN, chain_id + body)
+    request_id = digest[:_DIGEST_PREFIX_BYTES] + expiry_ms.to_bytes(8, "big")
+    return SignedRequest(request_id, bytes(body) + key.sign_digest(digest))
+
+
+def _check_u64(name: str, value: int) -> None:
+    if type(value) is not int or not 0 <= value < 1 << 64:
+        raise InvalidInputError(f"{name} must be an integer from 0 to 2^64 - 1, got {value!r}")
+
+
+class RequestDraft:
+    """A validated request without a session. Its cancels can be signed again until `cancel_expiry_ms`."""
+
+    __slots__ = ("cancel_expiry_ms", "chain_id", "expiry_ms", "key", "payload", "process_id")
+
+    def __init__(
+        self, key: Key, chain_id: bytes, actions: abc.Sequence[Action], expiry_ms: int, cancel_expiry_ms: int
+    ) -> None:
+        check_type("key", key, Key, "load_key")
+        _check_u64("expiry_ms", expiry_ms)
+        if not 1 <= len(actions) <= MAX_ACTIONS:
+            raise InvalidInputError(f"a request has 1 to {MAX_ACTIONS} actions, got {len(actions)}")
+        if Sequence in map(type, actions):
+            raise InvalidInputError("actions has a Sequence; the client appends that itself")
+        self.key, self.chain_id, self.payload = key, chain_id, Payload(actions)
+        self.expiry_ms, self.cancel_expiry_ms = expiry_ms, cancel_expiry_ms
+        self.process_id = os.getpid()
+        if (size_bytes := len(self.payload.actions.data) + _MAX_ENVELOPE_BYTES) > MAX_REQUEST_BYTES:
+            raise InvalidInputError(f"a signed request has at most {MAX_REQUEST_BYTES} bytes, got {size_bytes}")
+
+    def check_process(self) -> None:
+        """Two processes would sign it in different sessions, and both versions could execute."""
+        if os.getpid() != self.process_id:
+            raise InvalidInputError(f"the request belongs to process {self.process_id}; export it before a fork")
+
+    def sign_payload(self, nonce: int, sequence: Sequence | None) -> SignedRequest:
+        return sign_body(self.key, self.chain_id, self.payload.actions, self.expiry_ms, nonce, sequence)
+
+
+class Request:
+    """A request, which executes at most once however often it is submitted.
+
+    One of `sign_actions` is signed by the client that submits it, possibly in several versions. Reading its id or its
+    bytes *exports* it: it gets no further version, and if it has none, one in a session of its own. The methods take no
+    lock, so any thread and any signal handler can call them. Only the properties are part of the documented interface.
+    """
+
+    draft: RequestDraft | None = None
+    is_exported = True
+    # False while no signed bytes have left this object, and only one submission could send them.
+    may_be_held = True
+    was_submitted = False
+    executed_version: SignedRequest | None = None
+    has_failed = False  # No version has executed or can execute.
+    # Returns once the event loop of a BlockingClient has received the request.
+    wait_for_submission: Callable[[], None] | None = None
+
+    def __init__(self, request_id: bytes, encoded: bytes, *later_versions: tuple[bytes, bytes]) -> None:
+        self._versions = [SignedRequest(request_id, encoded), *map(SignedRequest._make, later_versions)]
+
+    @classmethod
+    def from_draft(cls, draft: RequestDraft) -> Self:
+        request = cls.__new__(cls)
+        request.draft, request.is_exported, request.may_be_held = draft, False, False
+        return request
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        self.may_be_held = True
+        first, *later_versions = self.export_versions()
+        return Request, (*first, *(version[:] for version in later_versions))
+
+    def __eq__(self, other: object) -> bool:
+        if not isinstance(other, Request):
+            return NotImplemented
+        return self is other or (bool(self.get_versions()) and self.get_versions() == other.get_versions())
+
+    def __repr__(self) -> str:
+        return f"<{self.describe_ids()}>"
+
+    @property
+    def request_id(self) -> bytes:
+        return self._export_version().request_id
+
+    @property
+    def encoded(self) -> bytes:
+        self.may_be_held = True
+        return self._export_version().encoded
+
+    @property
+    def expiry_ms(self) -> int:
+        if self.draft is not None and not self.get_versions():
+            return self.draft.expiry_ms
+        return max(version.expiry_ms for version in self.get_versions())
+
     @property
     def account_key(self) -> bytes:
         """The `owner` of the request, or else its `signer`."""
-        offset = KEY_BYTES + 1 if self.encoded[KEY_BYTES] else 0
-        return self.encoded[offset : offset + KEY_BYTES]
-
-    @cached_property
-    def nonce(self) -> int:
-        return read_varint(self.encoded, _get_nonce_offset(self.encoded))[0]
+        if self.draft is not None:
+            return self.draft.key.owner or self.draft.key.public_key
+        encoded = self._versions[0].encoded
+        offset = KEY_BYTES + 1 if encoded[KEY_BYTES] else 0
+        return encoded[offset : offset + KEY_BYTES]
 
     @property
     def actions(self) -> list[Action]:
-        return REQUEST_BODY_CODEC.decode_value(self.encoded[:-SIGNATURE_BYTES]).actions
+        """All but the Sequence."""
+        if self.draft is not None:
+            return ACTION_CODEC.decode_values(self.draft.payload.actions.data)
+        return self._versions[0].decode_body()[0].actions
+
+    def is_cancel_only(self) -> bool:
+        return (Payload(self.actions) if self.draft is None else self.draft.payload).is_cancel_only
+
+    def get_versions(self) -> list[SignedRequest]:
+        """Returns those with all of the actions. Does not export the request."""
+        return [self.executed_version] if self.executed_version else vars(self).get("_versions", [])
+
+    def describe_ids(self) -> str:
+        request_ids = [version.request_id.hex() for version in self.get_versions()]
+        return "request " + (" or ".join(request_ids) or "without a signature")
+
+    def set_first_version(self, version: SignedRequest) -> bool:
+        """Returns False if another caller was first. `setdefault` is atomic."""
+        return vars(self).setdefault("_versions", [version])[0] is version
+
+    def add_version(self, version: SignedRequest) -> bool:
+        """Returns False if the request is exported. The check comes last, so a concurrent export misses no version."""
+        self._versions.append(version)
+        if self.is_exported:
+            self._versions.pop()
+            return False
+        return True
+
+    def export_versions(self) -> list[SignedRequest]:
+        if self.draft is not None and not self.get_versions():
+            self.draft.check_process()
+            sequence = Sequence(1, 0) if self.draft.payload.is_ordered else None
+            # Gateways refuse some nonces with the highest bit in a request without a Sequence.
+            self.set_first_version(self.draft.sign_payload(secrets.randbits(64 if sequence else 63), sequence))
+        self.is_exported = True
+        return list(self.get_versions())
+
+    def _export_version(self) -> SignedRequest:
+        if self.wait_for_submission is not None and not self.get_versions():
+            self.wait_for_submission()
+        *earlier_versions, version = self.export_versions()
+        # A caller who wrongly concludes that a cancel has expired only repeats it.
+        if earlier_versions and not self.has_failed and not self.is_cancel_only():
+            raise InvalidInputError(
+                f"{self.describe_ids()} has no single id before its outcome; pickle or submit the whole request"
+            )
+        return version
 
 
 def check_request(request: Request, chain_id: bytes) -> None:
     """Validators would answer a request of another chain under another id, which no caller waits for."""
     check_type("request", request, Request, "sign_actions")
-    digest = compute_digest(REQUEST_DOMAIN, chain_id + request.encoded[:-SIGNATURE_BYTES])
-    if not request.request_id.startswith(digest[:_DIGEST_PREFIX_BYTES]):
-        raise InvalidInputError(f"request {request.request_id.hex()} was not signed for chain_id {chain_id.hex()}")
+    if request.draft is not None:
+        is_valid = request.draft.chain_id == chain_id
+        if not request.get_versions():
+            request.draft.check_process()
+    else:
+        version = request.get_versions()[-1]
+        digest = compute_digest(REQUEST_DOMAIN, chain_id + version.encoded[:-SIGNATURE_BYTES])
+        is_valid = version.request_id.startswith(digest[:_DIGEST_PREFIX_BYTES])
+        is_valid = is_valid and version.decode_body()[0].expiry_ms == version.expiry_ms
+    if not is_valid:
+        raise InvalidInputError(f"{request.describe_ids()} was not signed for chain_id {chain_id.hex()}")
 
 
-def list_client_order_ids(actions: Iterable[Action]) -> set[int] | None:
-    """Returns the orders that `actions` name, or None if their effect can depend on any other action."""
-    order_ids = set()
-    for action in actions:
-        if isinstance(action, PlaceOrder | CancelOrder | ReplaceOrder):
-            order_ids.add(action.client_order_id)
-        elif not isinstance(action, Deposit | DepositOnce | UpdateOraclePrices):
-            return None
-    return order_ids
-
-
-class RequestDraft:
-    """A validated request body, whose nonce and expiry can change until it is signed."""
-
-    __slots__ = ("actions", "body", "expiry_ms", "key")
-
-    def __init__(self, key: Key, actions: Sequence[Action], expiry_ms: int, nonce: int) -> None:
-        check_type("key", key, Key, "load_key")
-        if not 1 <= len(actions) <= MAX_ACTIONS:
-            raise InvalidInputError(f"a request has 1 to {MAX_ACTIONS} actions, got {len(actions)}")
-        self.key, self.actions, self.expiry_ms = key, list(actions), expiry_ms
-        body = RequestBody(key.public_key, key.owner, nonce, expiry_ms, self.actions)
-        self.body = REQUEST_BODY_CODEC.encode_value(body)
-        if (size_bytes := len(self.body) + SIGNATURE_BYTES) > MAX_REQUEST_BYTES:
-            raise InvalidInputError(f"a signed request has at most {MAX_REQUEST_BYTES} bytes, got {size_bytes}")
-
-    def sign_body(self, chain_id: bytes, expiry_ms: int, nonce: int) -> Request:
-        nonce_offset = _get_nonce_offset(self.body)
-        _, expiry_offset = read_varint(self.body, nonce_offset)
-        _, actions_offset = read_varint(self.body, expiry_offset)
-        header = bytearray(self.body[:nonce_offset])
-        write_varint(header, nonce)
-        write_varint(header, expiry_ms)
-        body = bytes(header) + self.body[actions_offset:]
-        digest = compute_digest(REQUEST_DOMAIN, chain_id + body)
-        request_id = digest[:_DIGEST_PREFIX_BYTES] + expiry_ms.to_bytes(8, "big")
-        request = Request(request_id, body + self.key.sign_digest(digest))
-        request.may_be_held, request.nonce = False, nonce
-        return request
+def sign_drafts(drafts: list[RequestDraft]) -> list[Request]:
+    """Returns exported requests of one new session, each of which executes only after its predecessor."""
+    if not all(draft.payload.is_ordered for draft in drafts):
+        raise InvalidInputError("a batch cannot have deposits or oracle prices, which are unordered")
+    nonce, requests = secrets.randbits(64), list(map(Request.from_draft, drafts))
+    for index, (request, draft) in enumerate(zip(requests, drafts, strict=True)):
+        request.set_first_version(draft.sign_payload(nonce, Sequence(index + 1, index)))
+        request.is_exported = True
+    return requests
 
 
 def sign_request(key: Key, chain_id: bytes, actions: list[Action], expiry_ms: int, nonce: int) -> Request:
-    """Signs without a connection."""
-    return RequestDraft(key, actions, expiry_ms, nonce).sign_body(chain_id, expiry_ms, nonce)
+    """Signs without a connection. The request is unordered, unless the last of `actions` is a Sequence."""
+    _check_u64("nonce", nonce)
+    sequence = actions[-1] if len(actions) > 1 and isinstance(actions[-1], Sequence) else None
+    draft = RequestDraft(key, chain_id, actions[:-1] if sequence else actions, expiry_ms, expiry_ms)
+    return Request(*draft.sign_payload(nonce, sequence))
 
 
 def add_request_note(error: BaseException, request: Request) -> None:
     """`error`, such as a KeyboardInterrupt, has interrupted the wait for `request`."""
     if not isinstance(error, FurrowError):
-        error.add_note(f"request {request.request_id.hex()} may still execute")
-
-
-@dataclass
-class Result:
-    """A committed request. `proof` covers every other field."""
-
-    request_id: bytes
-    height: int
-    time_ms: int
-    encoded_events: bytes = field(repr=False)
-    proof: EventProof = field(repr=False)
-    request: Request = field(repr=False)
-
-    @cached_property
-    def events(self) -> list[Event]:
-        events = list(EVENT_CODEC.iterate_values(self.encoded_events))
-        if rejections := [event for event in events if isinstance(event, ActionRejected)]:
-            actions = dict(enumerate(self.request.actions))
-            for rejection in rejections:
-                rejection.client_order_id = getattr(actions.get(rejection.action_index), "client_order_id", None)
-        return events
-
-    def raise_for_rejection(self) -> "Result":
-        """Raises ActionRejectedError for the first rejected action. The other actions have executed regardless."""
-        for event in self.events:
-            if isinstance(event, ActionRejected):
-                raise ActionRejectedError(event.action_index, event.reason, event.client_order_id)
-        return self
-
-
-@dataclass(slots=True)
-class Accepted:
-    """The validator at `endpoint` claims to have the request in its mempool."""
-
-    endpoint: str
-
-
-@dataclass(slots=True)
-class Refused:
-    """The validator at `endpoint` claims to have dropped one submission. The request can still commit."""
-
-    endpoint: str
-    code: ErrorCode
-    message: str
-    retry_after_s: float
-
-
-@dataclass(slots=True)
-class PendingEvents:
-    """Unverified events of an uncommitted block. Order ids, trade ids and sequence numbers are 0."""
-
-    height: int
-    block_id: bytes
-    events: list[Event]
-
-
-@dataclass(slots=True)
-class Retraction:
-    """The `PendingEvents` with this `block_id` are void."""
-
-    block_id: bytes
-
-
-RequestUpdate = Accepted | Refused | PendingEvents | Retraction
+        error.add_note(f"{request.describe_ids()} may still execute")

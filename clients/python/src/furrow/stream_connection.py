@@ -1,6 +1,8 @@
 """The connections that streams share."""
 
 import asyncio
+import itertools
+import math
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -8,37 +10,32 @@ from dataclasses import dataclass, field
 from furrow import frames
 from furrow.connection import Connection
 from furrow.errors import ProtocolError, StreamError
-from furrow.proofs import ProofVerifier, QuorumCertificate
+from furrow.proof_records import AccountQuery, BookQuery, QuorumCertificate, StateQuery
+from furrow.proofs import ProofVerifier
 from furrow.transport import HistoryUnavailableError, Transport
 
 # The validators' default limit.
 MAX_SUBSCRIPTIONS_PER_CONNECTION = 1024
-# A connection carries one subscription per stream, so each further reader of the same stream needs another.
+# A connection carries one subscription per stream, so each further reader of the same events needs another.
 MAX_STREAM_CONNECTIONS = 64
 MIN_KEEPALIVE_TIMEOUT_S = 0.5
 FINALITY_INTERVAL_MS = 500
+MAX_STATE_INTERVAL_S = 2.0
+BOOK_COPY_INTERVAL_MS = 250
 # The validator conflates book changes over one more step for each this many books, which keeps a connection below
 # about 4,000 book frames a second.
 BOOK_INTERVAL_STEP_MS = 10
 BOOKS_PER_INTERVAL_STEP = 40
 
-
-def check_frame_heights(frame: frames.StreamFrame, next_height: int | None) -> None:
-    if frame.from_height != next_height or frame.height < frame.from_height:
-        raise ProtocolError(f"expected a frame from height {next_height}, got {frame.from_height} to {frame.height}")
+FrameHandler = Callable[[frames.ServerFrame, int], None]  # Takes a frame and its size in bytes.
 
 
-def make_unsubscribed_error(frame: frames.UnsubscribedFrame) -> Exception:
-    error_type = HistoryUnavailableError if frame.code == "history_unavailable" else ConnectionError
-    return error_type(f"the validator ended the stream with {frame.code}: {frame.message:.200}")
-
-
-@dataclass(slots=True)
+@dataclass(eq=False, slots=True)
 class Channel:
     """One subscription on one connection. `on_frame` raises ProtocolError to end it."""
 
     request: frames.SubscribeFrame
-    on_frame: Callable[[frames.ServerFrame, int], None]
+    on_frame: FrameHandler
     end_cause: asyncio.Future[Exception] = field(default_factory=asyncio.Future)
 
     def end_channel(self, cause: Exception) -> None:
@@ -57,7 +54,8 @@ class StreamConnection(Connection):
     def __init__(self, pool: "StreamConnectionPool", transport: Transport, endpoint: str) -> None:
         super().__init__(transport, endpoint)
         self._pool = pool
-        self._channels: dict[frames.Stream, Channel] = {}
+        self._channels: dict[frames.Stream, list[Channel]] = {}  # Only a state stream has several.
+        self._last_state_frames: dict[frames.Stream, frames.StateFrame] = {}
         # Frames of these streams are dropped until the validator confirms the end of their subscription.
         self._closing_streams: set[frames.Stream] = set()
         self._unsent_frames: deque[frames.ClientFrame] = deque()
@@ -66,23 +64,32 @@ class StreamConnection(Connection):
         self._signed_certificate: QuorumCertificate | None = None
 
     def can_add_stream(self, stream: frames.Stream) -> bool:
-        is_in_use = stream in self._channels or stream in self._closing_streams
-        return not is_in_use and len(self._channels) + len(self._closing_streams) < MAX_SUBSCRIPTIONS_PER_CONNECTION
+        if stream in self._channels:
+            # A further reader can join between any two frames, unless a proof can have several parts.
+            return isinstance(stream, frames.StateStream) and not isinstance(stream.query, AccountQuery)
+        subscription_count = len(self._channels) + len(self._closing_streams)
+        return stream not in self._closing_streams and subscription_count < MAX_SUBSCRIPTIONS_PER_CONNECTION
 
     def add_channel(self, channel: Channel) -> None:
-        self._channels[channel.request.stream] = channel
-        self._book_count += isinstance(channel.request.stream, frames.BookStream)
-        self._unsent_frames.append(channel.request)
-        self.wake_writer()
+        stream = channel.request.stream
+        self._book_count += isinstance(stream, frames.BookStream)
+        if stream not in self._channels:
+            self._unsent_frames.append(channel.request)
+            self.wake_writer()
+        elif frame := self._last_state_frames.get(stream):
+            channel.deliver_frame(frame, 0)
+        self._channels.setdefault(stream, []).append(channel)
 
     def remove_channel(self, channel: Channel) -> None:
         stream = channel.request.stream
         self._book_count -= isinstance(stream, frames.BookStream)
-        if self._channels.get(stream) is channel:
-            del self._channels[stream]
+        if (channels := self._channels.get(stream, [])) == [channel]:
+            self._remove_stream(stream)
             self._closing_streams.add(stream)
             self._unsent_frames.append(frames.UnsubscribeFrame(stream))
             self.wake_writer()
+        elif channel in channels:
+            channels.remove(channel)
         if not self._channels:
             self._pool.close_connection(self)
 
@@ -102,18 +109,20 @@ class StreamConnection(Connection):
         if isinstance(frame, frames.StreamFrame) and frame.proof is not None:
             self._restore_signatures(frame.proof.finality.certificate)
         match frame:
-            case frames.StreamFrame() | frames.SubscribedFrame() | frames.PendingStreamFrame():
-                if channel := self._channels.get(frame.stream):
-                    channel.deliver_frame(frame, size_bytes)
-                elif frame.stream not in self._closing_streams:
-                    raise ProtocolError(f"a frame for {frame.stream}, which is not subscribed")
+            case frames.StreamFrame() | frames.SubscribedFrame() | frames.PendingStreamFrame() | frames.CandleFrame():
+                self._deliver_frame(frame.stream, frame, size_bytes)
+            case frames.StateFrame():
+                self._restore_signatures(frame.finality.certificate)
+                if (stream := self._pool.make_state_stream(frame.query)) in self._channels:
+                    self._last_state_frames[stream] = frame
+                self._deliver_frame(stream, frame, size_bytes)
             case frames.FinalityFrame():
                 self._restore_signatures(frame.finality.certificate)
                 self._pool.verifier.verify_finality(frame.finality)
             case frames.UnsubscribedFrame():
                 self._handle_unsubscribed(frame)
             case frames.RetractedFrame():
-                for channel in self._channels.values():
+                for channel in itertools.chain(*self._channels.values()):
                     if channel.request.send_pending_results:
                         channel.deliver_frame(frame, size_bytes)
             case frames.RefusedFrame():
@@ -123,8 +132,19 @@ class StreamConnection(Connection):
 
     def handle_failure(self, error: Exception) -> None:
         self._pool.remove_connection(self, error)
-        for channel in self._channels.values():
+        for channel in itertools.chain(*self._channels.values()):
             channel.end_channel(error)
+
+    def _deliver_frame(self, stream: frames.Stream, frame: frames.ServerFrame, size_bytes: int) -> None:
+        if channels := self._channels.get(stream):
+            for channel in channels:
+                channel.deliver_frame(frame, size_bytes)
+        elif stream not in self._closing_streams:
+            raise ProtocolError(f"a frame for {stream}, which is not subscribed")
+
+    def _remove_stream(self, stream: frames.Stream) -> list[Channel]:
+        self._last_state_frames.pop(stream, None)
+        return self._channels.pop(stream, [])
 
     def _restore_signatures(self, certificate: QuorumCertificate) -> None:
         """The validator omits signatures that it has just sent."""
@@ -134,8 +154,10 @@ class StreamConnection(Connection):
             certificate.signatures = self._signed_certificate.signatures
 
     def _handle_unsubscribed(self, frame: frames.UnsubscribedFrame) -> None:
-        if channel := self._channels.pop(frame.stream, None):
-            channel.end_channel(make_unsubscribed_error(frame))
+        if channels := self._remove_stream(frame.stream):
+            error_type = HistoryUnavailableError if frame.code == "history_unavailable" else ConnectionError
+            for channel in channels:
+                channel.end_channel(error_type(f"the node ended the stream with {frame.code}: {frame.message:.200}"))
         elif frame.code in (None, "not_found"):  # Any other code has crossed the `unsubscribe`, whose answer follows.
             self._closing_streams.discard(frame.stream)
 
@@ -147,6 +169,11 @@ class StreamConnectionPool:
         self._transport = transport
         self._connections: list[StreamConnection] = []
         self._tasks: set[asyncio.Task[None]] = set()
+
+    def make_state_stream(self, query: StateQuery) -> frames.StateStream:
+        """A frame names only its query, so all subscriptions to one query have the same interval."""
+        interval_ms = math.ceil(1000 * min(self._transport.settings.audit_interval_s, MAX_STATE_INTERVAL_S))
+        return frames.StateStream(query, BOOK_COPY_INTERVAL_MS if isinstance(query, BookQuery) else interval_ms)
 
     def open_channel(self, endpoint: str, channel: Channel) -> StreamConnection:
         stream = channel.request.stream

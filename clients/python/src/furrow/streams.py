@@ -1,43 +1,43 @@
 """Verified streams of events: each event once, in order, across validators."""
 
 import asyncio
-import itertools
-import random
 from abc import abstractmethod
-from collections.abc import Iterable
-from contextlib import suppress
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from functools import partial
 
 from furrow import frames
-from furrow.codec import MAX_LIST_LENGTH
-from furrow.errors import (
-    InvalidInputError,
-    ProofError,
-    ProtocolError,
-    StreamError,
-    UnavailableError,
-    check_type,
-)
-from furrow.events import Event, Fill, FundingApplied, MarketStatusChanged, MarkPriceUpdated, get_sequence
+from furrow.errors import InvalidInputError, ProofError, ProtocolError, StreamError, check_type
+from furrow.events import Event, Fill, MarketStreamKind, Receipt, WithdrawalRecorded
 from furrow.height_search import StartTime, find_retained_height
-from furrow.monitor import MAX_LAG_S
-from furrow.queries import ACCOUNT_CODEC, Account
-from furrow.requests import PendingEvents, Retraction
+from furrow.market_events import select_market_events
+from furrow.monitor import PROBE_INTERVAL_S
+from furrow.proof_records import AccountQuery, ExecutionHeader, MarketQuery, StateQuery, TotalsQuery
+from furrow.proofs import decode_events
+from furrow.proven_state import ProvenState
+from furrow.query_results import Account
+from furrow.results import PendingEvents, Retraction
+from furrow.sequences import get_sequence
+from furrow.stream_progress import ChannelProgress
 from furrow.stream_reader import compute_age_s
-from furrow.subscription import CursorError, ResubscribeError, StreamContext, Subscription, run_until_first_exit
-from furrow.transport import ENDPOINT_ERRORS, RETRY_DELAY_S, HistoryUnavailableError
+from furrow.subscription import CursorError, StreamContext, Subscription
+from furrow.transport import HistoryUnavailableError
 
 MAX_PENDING_BLOCKS = 1024
 MAX_HEIGHT = (1 << 63) - 1
+# A cursor is beyond the chain if this many probes find a recent head below it.
+MAX_CURSOR_PROBE_COUNT = 8
+# What an update without events counts towards the limit on unread bytes.
+EMPTY_UPDATE_BYTES = 256
 
 
 @dataclass(frozen=True, slots=True)
 class Cursor:
     """A position in a stream, valid on every validator. The default is the start of the chain.
 
-    `next_height` relies on a validator's claim that it omitted nothing. If that turns out false, the stream reads again
-    from `rewind_height`, the height of the last verified event, and skips the events up to `last_sequence`. In a trade
-    stream, `last_sequence` is a trade id.
+    The blocks below `next_height` have been yielded, and those below `rewind_height` are proven to be complete. An
+    account stream resumes there, and skips the events up to `last_sequence`. That is a withdrawal id in their
+    stream, and a trade id in a trade stream.
     """
 
     next_height: int = 1
@@ -49,26 +49,24 @@ class Cursor:
             raise InvalidInputError(f"heights start at 1 and last_sequence at 0, got {self}")
 
 
-class _UnconfirmedCursor(Cursor):
-    """Rests on one endpoint's claim that all events up to `last_sequence` are below `next_height`."""
-
-    __slots__ = ()
-
-
 def make_account_cursor(account: Account) -> Cursor:
     """Returns the cursor of the events that follow the state `account`."""
-    cursor_type = Cursor if account.is_confirmed else _UnconfirmedCursor
-    return cursor_type(account.height + 1, account.height + 1, account.last_sequence)
+    return Cursor(account.height + 1, account.height + 1, account.last_sequence)
 
 
 @dataclass(slots=True)
 class CommittedEvents:
-    """Verified events of the block at `height`. Without events, it only advances `cursor`."""
+    """Proven events of the block at `height`. Without events, it shows that none is missing up to `height`.
+
+    Unless `is_verified`, earlier events may have been omitted.
+    """
 
     height: int
     time_ms: int
     events: list[Event]
     cursor: Cursor
+    is_verified: bool = field(default=True, compare=False)
+    receipts: list[Receipt] = field(default_factory=list, compare=False, repr=False)  # All of the proven pages.
 
     @property
     def age_s(self) -> float:
@@ -79,70 +77,112 @@ StreamUpdate = CommittedEvents | PendingEvents | Retraction
 
 
 class _EventSubscription(Subscription[StreamUpdate]):
+    """Events prove that none is missing before them, and periodic proofs of the state that none is missing after."""
+
     def __init__(
-        self, context: StreamContext, stream: frames.Stream, cursor: Cursor | None, include_pending: bool
+        self, context: StreamContext, stream: frames.Stream, query: StateQuery, cursor: Cursor, include_pending: bool
     ) -> None:
-        if cursor is not None:
-            check_type("cursor", cursor, Cursor, "an earlier update")
+        check_type("cursor", cursor, Cursor, "an earlier update")
         super().__init__(context)
         self._stream = stream
-        self._start_time = StartTime(context.transport, context.verifier, context.monitor) if cursor is None else None
-        self._cursor = cursor or Cursor()
+        self._query = query
+        self._cursor = cursor
         self._include_pending = include_pending
         self._pending_heights: dict[bytes, int] = {}  # By block id.
-        # Set by a detected omission, and cleared by the next event. Until then, no claim of an empty range is kept.
-        self._is_rewinding = False
-        # f + 1 endpoints have confirmed a further event up to this height. Until it arrives, nothing is yielded.
-        self._missing_event_height: int | None = None
-        self._has_skipped_heights = False  # The channel starts above the cursor, at its endpoint's oldest block.
+        self._yielded_height = 0
+        self._skipping_cursor: Cursor | None = None  # One whose height no reachable endpoint retains.
+        self._has_state = asyncio.Event()
+        self._event_progress: ChannelProgress | None = None
+        self._awaited_state: ProvenState | None = None  # The oldest one that counts events which have not arrived.
 
     @abstractmethod
-    def select_events(self, height: int, events: Iterable[Event]) -> list[tuple[int, Event]]:
-        """Returns the events of this stream, each with its sequence number."""
+    def get_start_height(self) -> int:
+        """Returns the lowest height that can have an event after the cursor."""
 
     @abstractmethod
-    def is_gap(self, last_sequence: int, sequence: int) -> bool: ...
+    def has_all_events(self, state: ProvenState) -> bool:
+        """Returns whether the cursor is past every event up to `state`."""
 
-    async def make_subscribe_frame(self) -> frames.SubscribeFrame:
-        if self._start_time is not None:
-            start_height = await self._start_time.find_height(self._context.monitor, self._context.queries)
-            self._cursor, self._start_time = Cursor(start_height, start_height), None
-        if self._is_rewinding or await self._is_beyond_chain(self._cursor.next_height):
-            if await self._is_beyond_chain(self._cursor.rewind_height):
-                raise StreamError(f"{self._cursor} is beyond the chain's height {self._verifier.highest_height}")
-            self._cursor = replace(self._cursor, next_height=self._cursor.rewind_height)
-        return frames.SubscribeFrame(self._stream, self._cursor.next_height, self._include_pending, send_proofs=True)
+    @abstractmethod
+    def select_events(self, header: ExecutionHeader, events: Iterable[Event]) -> tuple[list[Event], Cursor]:
+        """Returns this stream's events after the cursor, and the cursor after them. Raises CursorError at a gap."""
 
-    async def _is_beyond_chain(self, height: int) -> bool:
-        """A validator waits for a height that it has not reached, so this is asked once a subscription has failed."""
-        if height > MAX_HEIGHT:
-            return True
-        if self._failure_count == 0 or height <= self._verifier.highest_height + 1:
+    def can_prove_completeness(self) -> bool:
+        return True
+
+    async def prepare_start(self) -> None:
+        """A validator would wait without a limit for a height that the chain has not reached."""
+        for probe_count in range(MAX_CURSOR_PROBE_COUNT + 1):
+            if self.get_start_height() <= self._verifier.highest_height + 1:
+                return
+            if self.get_start_height() > MAX_HEIGHT:
+                break
+            await asyncio.sleep(PROBE_INTERVAL_S if probe_count else 0)
+            await self.wait_for_current_height()
+            if self.get_start_height() > self._verifier.highest_height + 1:
+                await self._context.monitor.refresh_head()
+        raise StreamError(f"{self._cursor} is beyond the chain's height {self._verifier.highest_height}")
+
+    async def open_channels(self, endpoint: str) -> None:
+        self.open_state_channel(self._query, self.handle_state)
+        await self._has_state.wait()
+        height = self.get_start_height()
+        if self._cursor == self._skipping_cursor:  # The next event shows whether the pruned heights had any.
+            height = await find_retained_height(self._transport, endpoint, height, self._verifier.highest_height)
+        request = frames.SubscribeFrame(self._stream, height, self._include_pending, send_proofs=True)
+        self._event_progress = self.open_channel(request, self._handle_frame)
+
+    def enable_skipping(self) -> bool:
+        is_pruned = HistoryUnavailableError in map(type, self._cursor_errors.values())
+        if self._cursor == self._skipping_cursor or not is_pruned or not self.can_prove_completeness():
             return False
-        await asyncio.sleep(MAX_LAG_S)
-        await self._context.monitor.refresh_head()
-        return self._context.monitor.is_head_recent() and height > self._verifier.highest_height + 1
+        self._skipping_cursor = self._cursor
+        return True
 
     def handle_disconnect(self) -> None:
+        self._has_state.clear()
+        self._event_progress = self._awaited_state = None
         block_ids, self._pending_heights = self._pending_heights, {}
         for block_id in block_ids:
             self.add_update(Retraction(block_id), len(block_id))
 
-    def handle_frame(self, frame: frames.ServerFrame, size_bytes: int) -> None:
+    def handle_state(self, state: ProvenState) -> None:
+        if not self.has_all_events(state):
+            self._awaited_state = self._awaited_state or state
+            self._check_awaited_state()
+        elif state.height > self._yielded_height and state.height + 1 >= self.get_start_height():
+            cursor = Cursor(state.height + 1, state.height + 1, self._cursor.last_sequence)
+            self._yield_update(CommittedEvents(state.height, state.time_ms, [], cursor), EMPTY_UPDATE_BYTES)
+        if self.can_select_events():
+            self._has_state.set()
+
+    def can_select_events(self) -> bool:
+        return True
+
+    def handle_empty_frame(self, height: int) -> None:
+        """The validator claims that the stream has no further event up to `height`."""
+        return
+
+    def _check_awaited_state(self) -> None:
+        if (state := self._awaited_state) is None or self.has_all_events(state):
+            self._awaited_state = None
+        elif self._event_progress is not None and (self._event_progress.next_height or 0) > state.height:
+            raise CursorError(f"an event after {self._cursor} and up to height {state.height} was omitted")
+
+    def _yield_update(self, update: CommittedEvents, size_bytes: int) -> None:
+        update.is_verified = self._transport.settings.verify_proofs and self.can_prove_completeness()
+        pending = self._pending_heights.items()
+        self._pending_heights = {block_id: height for block_id, height in pending if height > update.height}
+        self._cursor, self._yielded_height = update.cursor, update.height
+        self.record_progress()
+        self.add_update(update, size_bytes)
+
+    def _handle_frame(self, frame: frames.ServerFrame, size_bytes: int) -> None:
         match frame:
             case frames.StreamFrame():
-                update = self._verify_frame(frame)
-                pending = self._pending_heights.items()
-                self._pending_heights = {block_id: height for block_id, height in pending if height > update.height}
-                if self._missing_event_height is None:
-                    self._cursor = update.cursor
-                    if not self._is_rewinding:
-                        self.record_progress()
-                    self.add_update(update, size_bytes)
-                elif update.height >= self._missing_event_height:
-                    self._is_rewinding = True
-                    raise CursorError(f"the event after {self._cursor} is missing up to height {update.height}")
-            case frames.PendingStreamFrame():
+                self._verify_frame(frame, size_bytes)
+                self._check_awaited_state()
+            case frames.PendingStreamFrame() if frame.height > self._yielded_height:
                 if not self._include_pending:
                     raise ProtocolError("pending content was not requested")
                 if len(self._pending_heights) >= MAX_PENDING_BLOCKS:
@@ -153,197 +193,149 @@ class _EventSubscription(Subscription[StreamUpdate]):
                 del self._pending_heights[frame.block_id]
                 self.add_update(Retraction(frame.block_id), size_bytes)
 
-    def _verify_frame(self, frame: frames.StreamFrame) -> CommittedEvents:
+    def _verify_frame(self, frame: frames.StreamFrame, size_bytes: int) -> None:
         if frame.proof is None:
             if frame.events:
                 raise ProofError(f"the events of height {frame.height} have no proof")
-            cursor = replace(self._cursor, next_height=frame.height + 1)
-            return CommittedEvents(frame.height, self._verifier.find_time_ms(frame.height), [], cursor)
-        header, proven_events = self._verifier.verify_events(frame.proof)
+            return self.handle_empty_frame(frame.height)
+        header, receipts = self._verifier.verify_receipts(frame.proof)
         if header.height != frame.height:
             raise ProofError(f"the frame of height {frame.height} has a proof of height {header.height}")
-        events, last_sequence = [], self._cursor.last_sequence
-        for sequence, event in self.select_events(header.height, proven_events):
-            if sequence <= last_sequence:
-                continue
-            if self.is_gap(last_sequence, sequence):
-                # Before a rewind, the omission can be that of a previous endpoint.
-                error_type = CursorError if self._is_rewinding or self._has_skipped_heights else ProtocolError
-                self._is_rewinding = True
-                raise error_type(f"an event was omitted: sequence number {sequence} follows {last_sequence}")
-            events.append(event)
-            last_sequence = sequence
-        rewind_height = header.height if events else self._cursor.rewind_height
+        events, cursor = self.select_events(header, decode_events(receipts))
         if events:
-            self._is_rewinding = self._has_skipped_heights = False
-            self._missing_event_height = None
-        cursor = Cursor(header.height + 1, rewind_height, last_sequence)
-        return CommittedEvents(header.height, header.time_ms, events, cursor)
+            self._yield_update(
+                CommittedEvents(header.height, header.time_ms, events, cursor, receipts=receipts), size_bytes
+            )
 
 
-class MarketSubscription(_EventSubscription):
-    """The events of `market`, or of all markets."""
-
-    stream_type: type[frames.TradeStream] | type[frames.PriceStream]
-
-    def __init__(
-        self, context: StreamContext, market: int | None, cursor: Cursor | None, include_pending: bool
-    ) -> None:
-        super().__init__(context, self.stream_type(market), cursor, include_pending)
-        self._market = market
-
-    def select_events(self, height: int, events: Iterable[Event]) -> list[tuple[int, Event]]:
-        return self.select_market_events(height, events)
-
-    @abstractmethod
-    def select_market_events(self, height: int, events: Iterable[Event]) -> list[tuple[int, Event]]: ...
+def _select_numbered_events(
+    height: int, events: Iterable[Event], last_number: int, get_number: Callable[[Event], int | None]
+) -> tuple[list[Event], Cursor]:
+    """Returns the events whose numbers follow `last_number`, and the cursor after them."""
+    selected = []
+    for event in events:
+        if (number := get_number(event) or 0) > last_number:
+            if number != last_number + 1:
+                raise CursorError(f"an event was omitted: sequence number {number} follows {last_number}")
+            selected.append(event)
+            last_number = number
+    return selected, Cursor(height + 1, height, last_number)
 
 
-class TradeSubscription(MarketSubscription):
-    """Trade ids count the fills of all markets, so only the stream of all markets shows an omission."""
+class WithdrawalSubscription(_EventSubscription):
+    """The state proves the last withdrawal id."""
 
-    stream_type = frames.TradeStream
+    def __init__(self, context: StreamContext, cursor: Cursor) -> None:
+        super().__init__(context, frames.WithdrawalStream(), TotalsQuery(), cursor, include_pending=False)
 
-    def select_market_events(self, height: int, events: Iterable[Event]) -> list[tuple[int, Event]]:
-        fills = (event for event in events if isinstance(event, Fill))
-        return [(fill.trade_id, fill) for fill in fills if self._market in (None, fill.market)]
+    def get_start_height(self) -> int:
+        return self._cursor.rewind_height
 
-    def is_gap(self, last_sequence: int, sequence: int) -> bool:
-        return self._market is None and last_sequence != 0 and sequence != last_sequence + 1
+    def handle_state(self, state: ProvenState) -> None:
+        if state.height >= self._cursor.rewind_height and state.globals.last_withdrawal_id < self._cursor.last_sequence:
+            return self.end_subscription(
+                StreamError(f"{self._cursor} has a last_sequence above the last withdrawal_id")
+            )
+        super().handle_state(state)
 
+    def has_all_events(self, state: ProvenState) -> bool:
+        return state.globals.last_withdrawal_id <= self._cursor.last_sequence
 
-class PriceSubscription(MarketSubscription):
-    """These events have no sequence numbers, so each is numbered by its height and its position in the block."""
+    def select_events(self, header: ExecutionHeader, events: Iterable[Event]) -> tuple[list[Event], Cursor]:
+        def get_id(event: Event) -> int | None:
+            return event.withdrawal_id if isinstance(event, WithdrawalRecorded) else None
 
-    stream_type = frames.PriceStream
-
-    def select_market_events(self, height: int, events: Iterable[Event]) -> list[tuple[int, Event]]:
-        prices = (
-            event for event in events if isinstance(event, MarkPriceUpdated | FundingApplied | MarketStatusChanged)
-        )
-        selected = (event for event in prices if self._market in (None, event.market))
-        return list(enumerate(selected, height * MAX_LIST_LENGTH))
-
-    def is_gap(self, last_sequence: int, sequence: int) -> bool:
-        return False
+        return _select_numbered_events(header.height, events, self._cursor.last_sequence, get_id)
 
 
 class AccountSubscription(_EventSubscription):
-    """Also audits the stream against the other endpoints, because no gap shows an omission of the latest events."""
+    """The state proves the account's id and its last sequence number."""
 
     def __init__(self, context: StreamContext, key: bytes, cursor: Cursor, include_pending: bool) -> None:
-        super().__init__(context, frames.AccountStream(key), cursor, include_pending)
-        self._queries = context.queries
-        self._skipping_sequence: int | None = None  # The `last_sequence` whose successor can be above pruned heights.
-        self._start_sequence = cursor.last_sequence
-        self._is_start_unconfirmed = isinstance(cursor, _UnconfirmedCursor)
+        super().__init__(context, frames.AccountStream(key), AccountQuery(key, False), cursor, include_pending)
         self._key = key
-        self._path = f"/v1/accounts/{key.hex()}"
         self._account_id: int | None = None
-        # The endpoint that has sent events before the account's id was established.
-        self._claiming_endpoint: str | None = None
 
-    async def run_subscription(self) -> None:
-        await run_until_first_exit(super().run_subscription(), self._run_audits())
+    def get_start_height(self) -> int:
+        return self._cursor.rewind_height
 
-    async def make_subscribe_frame(self) -> frames.SubscribeFrame:
+    def handle_state(self, state: ProvenState) -> None:
         if self._account_id is None:
-            with suppress(UnavailableError):
-                self._account_id = await self._queries.find_account_id(self._key)
-        if self._account_id is None and self._claiming_endpoint is not None:
-            error = ProtocolError(f"the validators do not confirm an account for key {self._key.hex()}")
-            self._transport.record_failure(self._claiming_endpoint, error)
-            await asyncio.sleep(RETRY_DELAY_S)
-        self._claiming_endpoint = None
-        if self._is_skipping() and self._missing_event_height is None:
-            height, last_sequence = self._verifier.highest_height + 1, self._cursor.last_sequence
-            comparison, self._missing_event_height = await self._compare_sequence(last_sequence)
-            if comparison == 0:
-                self._cursor = Cursor(height, height, last_sequence)
-                self._skipping_sequence, self._is_rewinding = None, False
-        return await super().make_subscribe_frame()
+            self._account_id = state.find_account_id(self._key)
+        is_after_cursor = state.height >= self._cursor.rewind_height
+        if is_after_cursor and state.read_last_sequence(self._key) < self._cursor.last_sequence:
+            return self.end_subscription(StreamError(f"{self._cursor} has a last_sequence above that of the account"))
+        super().handle_state(state)
 
-    async def prepare_request(self, endpoint: str, request: frames.SubscribeFrame) -> frames.SubscribeFrame:
-        """The sequence number of the next event shows whether the pruned heights had any."""
-        height = self._cursor.next_height
-        if self._is_skipping() and self._missing_event_height is not None:
-            height = await find_retained_height(self._transport, endpoint, height, self._verifier.highest_height)
-        self._has_skipped_heights = height > self._cursor.next_height
-        return replace(request, from_height=height)
+    def can_select_events(self) -> bool:
+        return self._account_id is not None
 
-    def enable_skipping(self) -> bool:
-        was_skipping, self._skipping_sequence = self._is_skipping(), self._cursor.last_sequence
-        return not was_skipping and HistoryUnavailableError in map(type, self._cursor_errors.values())
+    def has_all_events(self, state: ProvenState) -> bool:
+        return state.read_last_sequence(self._key) <= self._cursor.last_sequence
 
-    def _is_skipping(self) -> bool:
-        return self._skipping_sequence == self._cursor.last_sequence
+    def select_events(self, header: ExecutionHeader, events: Iterable[Event]) -> tuple[list[Event], Cursor]:
+        assert self._account_id is not None
+        get_number = partial(get_sequence, account_id=self._account_id)
+        return _select_numbered_events(header.height, events, self._cursor.last_sequence, get_number)
 
-    def select_events(self, height: int, events: Iterable[Event]) -> list[tuple[int, Event]]:
-        if self._account_id is None:
-            self._claiming_endpoint = self.endpoint
-            raise ResubscribeError
-        selected = [(sequence, event) for event in events if (sequence := get_sequence(event, self._account_id))]
-        if self._is_start_unconfirmed and selected and selected[0][0] <= self._start_sequence:
-            cause = f"its last_sequence is {self._start_sequence}, but event {selected[0][0]} is at height {height}"
-            self.end_subscription(StreamError(f"the cursor is from a false state of the account: {cause}"))
-            raise ResubscribeError
-        return selected
 
-    def is_gap(self, last_sequence: int, sequence: int) -> bool:
-        return sequence != last_sequence + 1
+class MarketSubscription(_EventSubscription):
+    """The trades or the price events of `market`, or of all markets.
 
-    async def _run_audits(self) -> None:
-        """Gives the stream `audit_interval_s` to reach the state that each other endpoint in turn reports."""
-        endpoints = self._transport.endpoints
-        for endpoint in itertools.cycle(random.sample(endpoints, len(endpoints))):
-            if endpoint == self.endpoint and len(endpoints) > 1:
-                continue
-            account = None
-            with suppress(*ENDPOINT_ERRORS):
-                account = ACCOUNT_CODEC.parse_json(await self._transport.fetch_json(endpoint, self._path))
-            await asyncio.sleep(self._transport.settings.audit_interval_s)
-            if account is not None and account.height <= self._verifier.highest_height:
-                await self._check_sequence(account.last_sequence, self._verifier.highest_height)
+    Each block proves its number of events and the height of the previous block with any, and the state proves the
+    last such height. Blocks up to the chain's upgrade to these rules prove only their events.
+    """
 
-    def _has_passed_height(self, height: int) -> bool:
-        return self._channel is not None and not self._channel.end_cause.done() and (self._next_height or 0) > height
+    def __init__(
+        self,
+        context: StreamContext,
+        kind: MarketStreamKind,
+        market: int | None,
+        cursor: Cursor | None,
+        include_pending: bool,
+    ) -> None:
+        stream: frames.Stream = frames.TradeStream(market) if kind == "trades" else frames.PriceStream(market)
+        query: StateQuery = TotalsQuery() if market is None else MarketQuery(market)
+        super().__init__(context, stream, query, Cursor() if cursor is None else cursor, include_pending)
+        self._start_time = StartTime(context.transport, context.verifier, context.monitor) if cursor is None else None
+        self._kind = kind
+        self._market = market
+        self._upgrade_height = 0
 
-    async def _check_sequence(self, expected_sequence: int, height: int) -> None:
-        """Rewinds on another endpoint if the stream passes `height` below `expected_sequence`."""
-        while not self._has_passed_height(height) and self._cursor.last_sequence != expected_sequence:
-            await asyncio.sleep(RETRY_DELAY_S)  # The subscription leaves an endpoint that stays behind.
-        last_sequence, channel = self._cursor.last_sequence, self._channel
-        # The sequence number of the caller's cursor is unverified, and only the state at its height can disprove it.
-        is_unverified = last_sequence == self._start_sequence and self._cursor.rewind_height <= height + 1
-        if last_sequence == expected_sequence or (last_sequence > expected_sequence and not is_unverified):
-            return
-        comparison, event_height = await self._compare_sequence(last_sequence)
-        if comparison == -1 and is_unverified:
-            raise StreamError(f"{self._cursor} has a last_sequence above that of the account")
-        # One faulty endpoint cannot force a rewind. Without any agreement, a rewind is the safe choice.
-        if comparison in (0, -1) or last_sequence > expected_sequence:
-            return
-        await asyncio.sleep(RETRY_DELAY_S)  # The confirmed event can be one that has only just committed.
-        if self._cursor.last_sequence == last_sequence and self._channel is channel and channel is not None:
-            error_type = ProtocolError if self._missing_event_height is None else CursorError
-            self._is_rewinding, self._missing_event_height = True, event_height
-            message = f"the stream is at sequence number {last_sequence}, the account at {expected_sequence}"
-            channel.end_channel(error_type(message))
+    async def prepare_start(self) -> None:
+        if self._start_time is not None:
+            start_height = await self._start_time.find_height(self._context.monitor, self._context.block_times)
+            self._cursor = Cursor(start_height, start_height)
+        await super().prepare_start()
 
-    async def _compare_sequence(self, last_sequence: int) -> tuple[int | None, int | None]:
-        """Returns the confirmed sign of the account's sequence number minus `last_sequence`, or None.
+    def get_start_height(self) -> int:
+        return self._cursor.next_height
 
-        If it is 1, the second value is an upper bound on the height of the next event.
-        """
-        heights = []
+    def can_prove_completeness(self) -> bool:
+        return self._cursor.next_height > self._upgrade_height
 
-        def compare_sequence(body: object) -> int:
-            account = ACCOUNT_CODEC.parse_json(body)
-            heights.append(account.height)
-            return max(-1, min(1, account.last_sequence - last_sequence))
+    def handle_state(self, state: ProvenState) -> None:
+        self._upgrade_height = state.globals.upgrade_height
+        super().handle_state(state)
 
-        with suppress(UnavailableError):
-            if (comparison := await self._queries.find_value(self._path, compare_sequence)) is None:
-                return -min(1, last_sequence), None
-            return comparison, max(heights) if comparison == 1 else None
-        return None, None
+    def handle_empty_frame(self, height: int) -> None:
+        if not self.can_prove_completeness() and height >= (last_height := self._upgrade_height):
+            cursor = Cursor(last_height + 1, last_height + 1, self._cursor.last_sequence)
+            update = CommittedEvents(last_height, self._verifier.find_time_ms(last_height), [], cursor)
+            self._yield_update(update, EMPTY_UPDATE_BYTES)
+
+    def has_all_events(self, state: ProvenState) -> bool:
+        return state.read_last_event_height(self._kind, self._market) < self._cursor.next_height
+
+    def select_events(self, header: ExecutionHeader, events: Iterable[Event]) -> tuple[list[Event], Cursor]:
+        if (height := header.height) < self._cursor.next_height:
+            return [], self._cursor
+        is_counted = height > self._upgrade_height
+        selected, previous_height = select_market_events(self._kind, self._market, events, is_counted)
+        if previous_height >= max(self._cursor.next_height, self._upgrade_height + 1):
+            raise CursorError(f"the {self._kind} of height {previous_height} were omitted")
+        last_trade_id = max([self._cursor.last_sequence, *(fill.trade_id for fill in selected if type(fill) is Fill)])
+        cursor = Cursor(height + 1, height + 1, last_trade_id)
+        if self._start_time is not None and self._start_time.is_after_block(header):
+            selected, self._cursor = [], cursor
+        return selected, cursor

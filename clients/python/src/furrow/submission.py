@@ -1,153 +1,165 @@
-"""One undecided request, and what the validators' answers establish about it.
+"""One submitted request, and what the validators' answers establish about it.
 
-A proof establishes a commit. Any other answer is a claim, which counts once enough endpoints make it. A confirmed
-refusal is final only after the expiry, because a faulty validator can refuse a request and still propose it.
+A proof establishes that it executed, or that it never will. Any other answer is a claim, which counts once f + 1
+endpoints make it. A refusal establishes nothing, because a faulty validator can refuse a request and still propose it.
 """
 
-import asyncio
-import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import Protocol
 
-from furrow.actions import Action
-from furrow.errors import FurrowError, RequestRefusedError
-from furrow.requests import Refused, Request, RequestUpdate, Result, Retraction
-from furrow.threads import ReentrantSemaphore, ThreadFuture
-
-UpdateCallback = Callable[[RequestUpdate], None]
-ResultFuture = asyncio.Future[Result] | ThreadFuture[Result]
-
-# The refusals that a retry cannot cure, with their usual cause.
-PERMANENT_REFUSALS = {
-    "malformed": "the request was not built by sign_actions",
-    "too_large": "split the actions into several requests",
-    "invalid_signature": "the request was changed after it was signed",
-    "expiry_too_soon": "check order_lifetime_s, request_lifetime_s and this machine's clock",
-    "expiry_too_late": "check expiry_ms and this machine's clock",
-    "unknown_account": "deposit collateral first; a trade key needs AddTradeKey, and signs as key.as_trade_key(owner)",
-}
-# These are reported without a wait for the expiry: the request is invalid, or its expiry is too distant to await.
-IMMEDIATE_REFUSALS = {"malformed", "too_large", "invalid_signature", "expiry_too_late"}
-# The node sees no commit, so it reports no expiry.
-OUTAGE_REFUSALS = {"no_quorum", "consensus_stalled", "recovering", "syncing"}
-# After those, a proof is awaited for this long beyond the expiry, by this machine's clock.
-OUTAGE_GRACE_S = 1.0
-# The retry time of a request that the account's allowance will never cover.
-INFINITE_RETRY_AFTER_S = (2**32 - 1) / 1000
+from furrow.actions import ScheduleCancelAll
+from furrow.keys import Key
+from furrow.payload import EncodedActions, Payload
+from furrow.requests import MAX_ACTIONS, Request, SignedRequest
+from furrow.results import Refused, Result
+from furrow.waiter import Waiter
 
 
-@dataclass(slots=True)
-class Waiter:
-    """`capacity` is released when the request ends or is refused, even if the caller has cancelled `future`."""
+class ReceiptHandler(Protocol):
+    """The part of a Session that the answers to its submissions need."""
 
-    future: ResultFuture
-    capacity: asyncio.Semaphore | ReentrantSemaphore | None
+    def apply_receipt(
+        self, executed: "Submission", time_ms: int, read_previous: Callable[[], int]
+    ) -> list["Submission"]: ...
 
-    def release_capacity(self) -> None:
-        if self.capacity is not None:
-            self.capacity.release()
-            self.capacity = None
+    def is_covered(self, submission: "Submission", time_ms: int) -> bool: ...
 
 
-@dataclass(slots=True)
+class Version:
+    """One signed form of a submission. A *substitute* has only its cancels, or as a *no-op* no action."""
+
+    __slots__ = (
+        "actions",
+        "after",
+        "encoded",
+        "endpoints",
+        "expiry_ms",
+        "holders",
+        "is_void",
+        "request_id",
+        "submission",
+        "unrefused_send_count",
+        "void_reporters",
+        "was_sent",
+    )
+
+    def __init__(self, submission: "Submission", signed: SignedRequest, actions: EncodedActions, after: int) -> None:
+        self.submission, self.actions, self.after = submission, actions, after
+        self.request_id, self.encoded, self.expiry_ms = signed.request_id, signed.encoded, signed.expiry_ms
+        self.endpoints: set[str] = set()  # Those for which it was ever queued, to be submitted or watched.
+        self.holders: set[str] = set()  # Those that are still expected to get it committed.
+        self.was_sent = False
+        self.unrefused_send_count = 0
+        self.void_reporters: frozenset[str] = frozenset()  # Those that have reported it as expired or invalid.
+        self.is_void = False  # They include a correct one.
+
+    @property
+    def is_substitute(self) -> bool:
+        return self.actions is not self.submission.payload.actions
+
+    def may_have_executed(self) -> bool:
+        return not self.is_void and (self.was_sent or bool(self.holders) or self.submission.request.may_be_held)
+
+
+@dataclass(slots=True, eq=False)
 class Submission:
-    """Times are those of `time.monotonic`."""
+    """Times without a unit are those of `time.monotonic`."""
 
     request: Request
-    index: int  # In the client's order of submission.
+    payload: Payload
+    key: Key | None  # Without it, the client can sign no substitute.
+    signer: bytes
     start_time: float
-    deadline: float
-    has_other_copy: bool  # It was accepted or submitted earlier, which no later refusal undoes.
-    is_resubmission: bool = False  # The initial value of `has_other_copy`.
-    start_height: int = 0  # The highest height that was proven before the submission.
+    expiry_ms: int
+    cancel_deadline_ms: int  # Its cancels are retried, and later requests wait for them, until this block time.
+    account_key: bytes = field(init=False)
+    session: ReceiptHandler | None = None  # None while it waits in the queue of its account.
+    index: int = 0  # In its account's order of submission.
+    nonce: int = 0
+    number: int = 0  # 0 if it is unordered or not yet signed.
+    deadline_ms: int = 0  # No later receipt disproves it, and the client signs no version with a later expiry.
+    versions: list[Version] = field(default_factory=list)
+    current: Version | None = None  # The one that is being sent.
+    is_queued: bool = True  # Later requests of its account can depend on it.
+    has_capacity: bool = False  # It does not wait for `max_in_flight_requests`.
+    is_abandoned: bool = False  # Only substitutes are still sent.
+    is_disproved: bool = False
+    failure_reason: str = ""
+    has_outcome: bool = False
+    result: Result | None = None
     waiters: list[Waiter] = field(default_factory=list)
-    callbacks: list[UpdateCallback] = field(default_factory=list)
-    send_time: float = 0.0
-    unrefused_sends: list[str] = field(default_factory=list)  # The endpoint of each copy that can still execute.
-    watch_round_count: int = 0
-    last_refusal: Refused | None = None
-    refusing_endpoints: frozenset[str] = frozenset()  # With a refusal that counts toward ending the request.
-    all_refusing_endpoints: frozenset[str] = frozenset()
-    # Set once refusals have ended its sending. It is reported if the outstanding copies are refused too.
-    refusal_reason: str | None = None
-    refusal_time: float = 0.0
-    needs_expiry: bool = False  # The refusal is reported only after enough reports of the expiry.
-    has_outage_refusal: bool = False
-    was_sent: bool = False
-    expired_endpoints: frozenset[str] = frozenset()
-    # A cancel's outcome waits for those of its copies, each of which has it as its `original`.
-    original: "Submission | None" = None
-    undecided_copy_count: int = 0
-    _outcome: Result | FurrowError | None = None
     pending_block_id: bytes | None = None
-    _actions: list[Action] | None = None
+    send_time: float = 0.0
+    accepting_endpoint: str | None = None  # None again after a later refusal.
+    last_refusal: Refused | None = None
+    refusal_time: float = 0.0
+    refusing_endpoints: frozenset[str] = frozenset()  # With a refusal that counts toward abandoning it.
+    declining_endpoints: frozenset[str] = frozenset()  # With any negative answer to its current actions.
+    retry_count: int = 0
 
-    @property
-    def actions(self) -> list[Action]:
-        if self._actions is None:
-            self._actions = self.request.actions
-        return self._actions
+    def __post_init__(self) -> None:
+        self.account_key = self.request.account_key
 
-    @property
-    def may_be_held(self) -> bool:
-        return self.has_other_copy or bool(self.unrefused_sends)
+    def abandon_actions(self, reason: str) -> None:
+        """Ends the sending of all but its cancels. The first reason is reported."""
+        self.is_abandoned, self.failure_reason = True, self.failure_reason or reason
 
-    @property
-    def has_left_client(self) -> bool:
-        return bool(self.unrefused_sends or self.last_refusal)
+    def remove_from_queue(self, reason: str) -> None:
+        self.abandon_actions(reason)
+        self.is_queued, self.current = False, None
 
-    def get_remaining_lifetime_s(self) -> float:
-        return self.request.expiry_ms / 1000 - time.time()
+    def list_undecided_versions(self) -> list[Version]:
+        """Returns those with all of the actions that have executed or can execute, as far as the client knows."""
+        if self.is_disproved:
+            return []
+        return [version for version in self.versions if not version.is_substitute and version.may_have_executed()]
 
-    def is_awaiting_expiry(self) -> bool:
-        may_outlast_outage = self.has_outage_refusal and self.get_remaining_lifetime_s() > -OUTAGE_GRACE_S
-        return self.was_sent and (self.needs_expiry or may_outlast_outage)
+    def has_pending_cancels(self, block_time_ms: int) -> bool:
+        return bool(self.payload.cancel_scopes) and block_time_ms <= self.cancel_deadline_ms
 
-    def send_update(self, update: RequestUpdate) -> None:
-        # Scheduled, so that an exception in a callback cannot end the connection.
-        for callback in self.callbacks:
-            asyncio.get_running_loop().call_soon(callback, update)
+    def can_take_effect(self, block_time_ms: int) -> bool:
+        return self.has_pending_cancels(block_time_ms) or self.can_execute_fully(block_time_ms)
 
-    def retract_pending_result(self) -> None:
-        if self.pending_block_id is not None:
-            self.send_update(Retraction(self.pending_block_id))
-            self.pending_block_id = None
+    def can_execute_fully(self, block_time_ms: int) -> bool:
+        if not self.is_abandoned:
+            return True
+        return any(block_time_ms <= version.expiry_ms for version in self.list_undecided_versions())
 
-    def describe_failure(self, reason: str) -> str:
-        if refusal := self.last_refusal:
-            reason += f"; the last refusal was {refusal.code} from {refusal.endpoint}: {refusal.message}"
-        return f"request {self.request.request_id.hex()}: {reason}"
-
-    def make_refusal_error(self, refusal: Refused, reason: str) -> RequestRefusedError:
-        elapsed_s = time.monotonic() - self.refusal_time if self.needs_expiry else 0
-        remedy = PERMANENT_REFUSALS.get(refusal.code)
-        if refusal.retry_after_s == INFINITE_RETRY_AFTER_S:
-            remedy = "deposit collateral, or send fewer actions"
-        retry_after_s = None if remedy else round(max(0.0, refusal.retry_after_s - elapsed_s), 3)
-        message = self.describe_failure(f"{reason} ({remedy or f'retry after {retry_after_s} s'})")
-        return RequestRefusedError(message, self.request, refusal.code, retry_after_s)
-
-    def get_outcome(self) -> Result | FurrowError | None:
-        return self._outcome
-
-    def set_outcome(self, outcome: Result | FurrowError) -> None:
-        self.retract_pending_result()
-        self._outcome = outcome
-        self._deliver_outcome()
-        if self.original is not None:
-            self.original.undecided_copy_count -= 1
-            self.original._deliver_outcome()
-
-    def _deliver_outcome(self) -> None:
-        if (outcome := self._outcome) is None or self.undecided_copy_count > 0:
+    def repeat_schedule(self, earlier: "Submission") -> None:
+        """Appends the schedule of `earlier` to this cancel-only request, unless that is signed or full."""
+        if self.request.draft is None or self.request.get_versions() or self.payload.actions.count == MAX_ACTIONS:
             return
-        for waiter in self.waiters:
-            waiter.release_capacity()
-            if isinstance(waiter.future, ThreadFuture):
-                waiter.future.deliver_outcome(outcome)
-            elif waiter.future.done():
-                continue
-            elif isinstance(outcome, Result):
-                waiter.future.set_result(outcome)
-            else:
-                waiter.future.set_exception(outcome)
+        schedules = [cancel for cancel in earlier.payload.decode_cancels() if type(cancel) is ScheduleCancelAll]
+        self.payload = self.request.draft.payload = Payload([*self.payload.decode_cancels(), schedules[-1]])
+
+    def stop_renewing_cancels(self) -> None:
+        self.cancel_deadline_ms = min(self.cancel_deadline_ms, max(version.expiry_ms for version in self.versions))
+
+    def load_exported_versions(self) -> None:
+        """For a request that was signed before this submission."""
+        for signed in self.request.export_versions():
+            body, sequence = signed.decode_body()
+            self.nonce, self.number = body.nonce, sequence.number if sequence else 0
+            self.versions.append(Version(self, signed, self.payload.actions, sequence.after if sequence else 0))
+        expiries_ms = [version.expiry_ms for version in self.versions]
+        self.expiry_ms = self.cancel_deadline_ms = max(expiries_ms)
+        # The record of a session outlasts the expiry of each request that has executed in it.
+        self.deadline_ms = min(expiries_ms)
+
+
+def make_submission(request: Request, default_key: Key | None, now: float) -> Submission:
+    if request.was_submitted:
+        request.may_be_held = True
+    request.was_submitted = True
+    if (draft := request.draft) is not None:
+        signer = draft.key.public_key
+        submission = Submission(request, draft.payload, draft.key, signer, now, draft.expiry_ms, draft.cancel_expiry_ms)
+    else:
+        body, _ = request.get_versions()[0].decode_body()
+        is_signer = default_key is not None and (default_key.public_key, default_key.owner) == (body.signer, body.owner)
+        key = default_key if is_signer else None
+        submission = Submission(request, Payload(body.actions), key, body.signer, now, body.expiry_ms, body.expiry_ms)
+    if request.get_versions() or not submission.payload.is_ordered:
+        submission.load_exported_versions()
+    return submission

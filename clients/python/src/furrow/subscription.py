@@ -2,35 +2,29 @@
 
 import asyncio
 import errno
+import logging
 import time
 from abc import ABC, abstractmethod
 from collections import deque
-from collections.abc import Coroutine
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
 
 from furrow import frames
-from furrow.errors import ClientClosedError, ProtocolError, StreamError
-from furrow.limit_scale import LimitScale
+from furrow.errors import ClientClosedError, ProtocolError, StreamError, UnavailableError
+from furrow.height_search import BlockTimes
 from furrow.monitor import PROBE_INTERVAL_S, ChainMonitor
+from furrow.proof_records import StateQuery
 from furrow.proofs import ProofVerifier
+from furrow.proven_state import ProvenState
 from furrow.queries import QueryRunner
-from furrow.stream_connection import Channel, StreamConnection, StreamConnectionPool, check_frame_heights
+from furrow.state_assembler import StateAssembler
+from furrow.stream_connection import Channel, FrameHandler, StreamConnection, StreamConnectionPool
+from furrow.stream_progress import ChannelProgress, ProgressChecker
 from furrow.transport import RETRY_DELAY_S, HistoryUnavailableError, Transport
 
-# An idle stream gets a frame about every 2 s of block time. The rest is a margin.
-MAX_FRAME_INTERVAL_S = 3.5
-# A stream that is behind must cover this many heights for each new height of the chain.
-MIN_CATCH_UP_RATIO = 1.5
-# The number of consecutive checks that a stream may be behind, and its limit as it doubles after each move.
-MIN_LATE_CHECK_COUNT = 2
-MAX_LATE_CHECK_COUNT = 32
-# Book changes can precede the proof of their height. A smaller false lead shows within MAX_FRAME_INTERVAL_S.
-MAX_UNPROVEN_BOOK_HEIGHTS = 1 << 16
 # A stream unsubscribes while the frames of its unread updates exceed this, and resumes once they are read.
 MAX_UNREAD_BYTES = 4 << 20
-# A client with more audited streams than this delays no update for an audit.
-MAX_CONCURRENT_AUDITS = 16
 
 T = TypeVar("T")
 
@@ -55,10 +49,9 @@ class StreamContext:
     verifier: ProofVerifier
     monitor: ChainMonitor
     queries: QueryRunner
+    block_times: BlockTimes
     pool: StreamConnectionPool
     subscriptions: dict["Subscription[Any]", asyncio.Task[None]] = field(default_factory=dict)
-    audited_stream_count: int = 0
-    audit_capacity: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_CONCURRENT_AUDITS))
 
     async def close(self) -> None:
         tasks = list(self.subscriptions.values())
@@ -66,18 +59,6 @@ class StreamContext:
             subscription.end_subscription(ClientClosedError())
         await asyncio.gather(*tasks, return_exceptions=True)
         await self.pool.close()
-
-
-async def run_until_first_exit(*coroutines: Coroutine[Any, Any, None]) -> None:
-    """Raises the exception of the first coroutine that ends, and cancels the others."""
-    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
-    try:
-        finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        finished_tasks.pop().result()
-    finally:
-        for task in tasks:
-            task.cancel()
-        await asyncio.gather(*tasks, return_exceptions=True)
 
 
 class Subscription(ABC, Generic[T]):
@@ -88,37 +69,70 @@ class Subscription(ABC, Generic[T]):
         self._context = context
         self._transport = context.transport
         self._verifier = context.verifier
-        self._channel: Channel | None = None
-        self._next_height: int | None = None  # Of the channel's next frame, by its validator's claim.
+        # The channels at the current endpoint, which end together.
+        self._channels: dict[Channel, tuple[StreamConnection, ChannelProgress]] = {}
+        self._attempt: asyncio.Future[Exception] | None = None
         self._cursor_errors: dict[str, Exception] = {}
         self._cursor_deadline: float | None = None
         # Each endpoint is used once per round, so no group of endpoints can keep the stream among themselves.
         self._tried_endpoints: set[str] = set()
-        # Of MAX_FRAME_INTERVAL_S. A large frame can take longer on every endpoint.
-        self._timeout_scale = LimitScale(context.transport.agreement_count)
+        self._progress_checker = ProgressChecker(context.transport, context.verifier, context.monitor)
         self._failure_count = 0
-        self._late_check_limit = MIN_LATE_CHECK_COUNT
         self._updates: deque[tuple[T, int]] = deque()
         self._unread_bytes = 0
         self._is_readable = asyncio.Event()
         self._is_drained = asyncio.Event()
         self._end_cause: Exception | None = None
 
-    @abstractmethod
-    async def make_subscribe_frame(self) -> frames.SubscribeFrame:
-        """Called before each subscription."""
+    async def prepare_start(self) -> None:
+        """Called once, before the first subscription."""
+        return
 
     @abstractmethod
-    def handle_frame(self, frame: frames.ServerFrame, size_bytes: int) -> None:
-        """Gets one `subscribed`, then contiguous `stream` frames. Raises ProtocolError to use another endpoint."""
+    async def open_channels(self, endpoint: str) -> None:
+        """Calls `open_channel`. It is cancelled when a channel ends."""
 
-    @abstractmethod
     def handle_disconnect(self) -> None:
         """Drops whatever rests on the last validator's claims."""
+        return
 
-    async def prepare_request(self, endpoint: str, request: frames.SubscribeFrame) -> frames.SubscribeFrame:
-        """Adapts the result of `make_subscribe_frame` to `endpoint`."""
-        return request
+    async def wait_for_current_height(self) -> int:
+        """Retries without a limit."""
+        while True:
+            try:
+                return await self._context.queries.fetch_current_height()
+            except UnavailableError as error:
+                self._transport.log_message(logging.WARNING, "a stream cannot start yet: %s", error)
+                await asyncio.sleep(RETRY_DELAY_S)
+
+    def open_channel(self, request: frames.SubscribeFrame, on_frame: FrameHandler) -> ChannelProgress:
+        """`on_frame` gets one `subscribed`, then contiguous frames. It raises ProtocolError to use another endpoint."""
+
+        def check_frame(frame: frames.ServerFrame, size_bytes: int) -> None:
+            progress.record_frame(frame)
+            on_frame(frame, size_bytes)
+
+        progress = ChannelProgress(request, self._verifier)
+        self._add_channel(request, check_frame, progress)
+        return progress
+
+    def open_state_channel(self, query: StateQuery, on_state: Callable[[ProvenState], None]) -> None:
+        def verify_frame(frame: frames.ServerFrame, _size_bytes: int) -> None:
+            if isinstance(frame, frames.StateFrame) and (state := assembler.add_part(frame)):
+                if state.height >= min_height:  # A replay of older states must not look like a stream that catches up.
+                    progress.next_height = max(progress.next_height or 0, state.height + 1)
+                on_state(state)
+
+        stream, min_height = self._context.pool.make_state_stream(query), max(1, self._verifier.highest_height)
+        request = frames.SubscribeFrame(stream, min_height, send_pending_results=False, send_proofs=True)
+        assembler = StateAssembler(self._verifier)
+        progress = ChannelProgress(request, self._verifier)
+        self._add_channel(request, verify_frame, progress)
+
+    def _add_channel(self, request: frames.SubscribeFrame, on_frame: FrameHandler, progress: ChannelProgress) -> None:
+        assert self.endpoint is not None and self._attempt is not None
+        channel = Channel(request, on_frame, self._attempt)
+        self._channels[channel] = self._context.pool.open_channel(self.endpoint, channel), progress
 
     def enable_skipping(self) -> bool:
         """No reachable endpoint can continue from the cursor. Returns whether a later start is still worth a try."""
@@ -128,9 +142,9 @@ class Subscription(ABC, Generic[T]):
         self._updates.append((update, size_bytes))
         self._unread_bytes += size_bytes
         self._is_readable.set()
-        if self._unread_bytes > MAX_UNREAD_BYTES and self._channel is not None:
+        if self._unread_bytes > MAX_UNREAD_BYTES:
             self._is_drained.clear()
-            self._channel.end_channel(BufferFullError())
+            self._end_attempt(BufferFullError())
 
     def record_progress(self) -> None:
         self._cursor_errors.clear()
@@ -139,10 +153,11 @@ class Subscription(ABC, Generic[T]):
 
     async def read_update(self) -> T:
         """A cancelled call loses nothing."""
+        self._transport.check_event_loop()
         if self._end_cause is None and self not in self._context.subscriptions:
             if self._transport.is_closed:
                 raise ClientClosedError
-            task = self._context.subscriptions[self] = asyncio.create_task(self.run_subscription())
+            task = self._context.subscriptions[self] = asyncio.create_task(self._run_subscription())
             task.add_done_callback(self._handle_task_end)
         while not self._updates:
             if self._end_cause is not None:
@@ -160,36 +175,69 @@ class Subscription(ABC, Generic[T]):
         self._updates.clear()
         self._end_cause = cause
         self._is_readable.set()
-        if self._channel is not None:
-            self._channel.end_channel(cause)
+        self._end_attempt(cause)
         if task := self._context.subscriptions.get(self):
             task.cancel()
 
-    async def run_subscription(self) -> None:
+    def _end_attempt(self, cause: Exception) -> None:
+        if self._attempt is not None and not self._attempt.done():
+            self._attempt.set_result(cause)
+
+    async def _run_subscription(self) -> None:
+        await self.prepare_start()
         while True:
             if self._unread_bytes > MAX_UNREAD_BYTES:
                 await self._is_drained.wait()
             self._context.monitor.keep_running()
-            endpoint = await self._choose_endpoint()
-            request = await self.make_subscribe_frame()
-            # The queries for the frame have demoted the endpoints that do not answer.
-            self.endpoint = endpoint or self._transport.ranking.choose_endpoint(self._tried_endpoints)
-            channel = Channel(await self.prepare_request(self.endpoint, request), self._check_frame)
-            self._channel, self._next_height = channel, None
-            connection = self._context.pool.open_channel(self.endpoint, channel)
+            self.endpoint = endpoint = await self._choose_endpoint()
             try:
-                await self._check_progress(channel, self.endpoint)
+                error = await self._run_attempt(endpoint)
+                is_recorded = any(connection.failure is error for connection, _ in self._channels.values())
             finally:
-                connection.remove_channel(channel)
+                while self._channels:
+                    channel, (connection, _) = self._channels.popitem()
+                    connection.remove_channel(channel)
             self.handle_disconnect()
-            await self._handle_failure(connection, channel.end_cause.result())
+            self._handle_failure(endpoint, error, is_recorded)
 
-    async def _choose_endpoint(self) -> str | None:
-        """Returns None unless the last subscription has failed."""
+    async def _run_attempt(self, endpoint: str) -> Exception:
+        """Returns the cause that ends the channels at `endpoint`."""
+        self._attempt = attempt = asyncio.get_running_loop().create_future()
+        opener = asyncio.create_task(self.open_channels(endpoint))
+        try:
+            while True:
+                pending: list[asyncio.Future[Any]] = [attempt] if opener.done() else [attempt, opener]
+                await asyncio.wait(pending, timeout=PROBE_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED)
+                if attempt.done():
+                    break
+                if opener.done():
+                    opener.result()
+                self._context.monitor.keep_running()
+                self._check_progress(endpoint)
+        finally:
+            opener.cancel()
+            await asyncio.gather(opener, return_exceptions=True)
+        cause: Exception = attempt.result()
+        return cause
+
+    def _check_progress(self, endpoint: str) -> None:
+        channels = [progress for _, progress in self._channels.values()]
+        try:
+            for channel in channels:
+                self._progress_checker.check_channel(endpoint, channel)
+        except TimeoutError as error:
+            return self._end_attempt(error)
+        if all(channel.is_current for channel in channels):
+            self._context.pool.backoff_factor = 1.0
+            if self._failure_count == 0:
+                self._tried_endpoints.clear()
+                self._progress_checker.timeout_scale.reset_scale()
+
+    async def _choose_endpoint(self) -> str:
         if self._failure_count == 0:
             if len(self._tried_endpoints) == len(self._transport.endpoints):
                 self._tried_endpoints.clear()
-            return None
+            return self._transport.ranking.choose_endpoint(self._tried_endpoints)
         while True:
             excluded = self._tried_endpoints | self._cursor_errors.keys()
             candidates = [endpoint for endpoint in self._transport.ranking.endpoints if endpoint not in excluded]
@@ -205,7 +253,7 @@ class Subscription(ABC, Generic[T]):
         self._tried_endpoints.clear()
         if len(remaining_endpoints) < self._transport.agreement_count:
             self._transport.list_length_scale.accept_excess(remaining_endpoints)
-            self._timeout_scale.accept_excess(remaining_endpoints)
+            self._progress_checker.timeout_scale.accept_excess(remaining_endpoints)
         if len(self._cursor_errors) < self._transport.agreement_count or self.enable_skipping():
             self._cursor_errors.clear()
             return
@@ -219,74 +267,7 @@ class Subscription(ABC, Generic[T]):
         self._end_cause = self._end_cause or (error if isinstance(error, Exception) else ClientClosedError())
         self._is_readable.set()
 
-    def _check_frame(self, frame: frames.ServerFrame, size_bytes: int) -> None:
-        if isinstance(frame, frames.StreamFrame):
-            check_frame_heights(frame, self._next_height)
-            if isinstance(frame.stream, frames.BookStream):
-                self._check_proven_height(frame.height - (MAX_UNPROVEN_BOOK_HEIGHTS if frame.book_changes else 0))
-            elif frame.proof is None:
-                self._check_proven_height(frame.height)
-            self._next_height = frame.height + 1
-        elif isinstance(frame, frames.SubscribedFrame):
-            assert self._channel is not None
-            is_requested = frame.from_height > 0 and self._channel.request.from_height in (None, frame.from_height)
-            if self._next_height is not None or not is_requested:
-                raise ProtocolError(f"unexpected `subscribed` from height {frame.from_height}")
-            if self._channel.request.from_height is None:
-                self._check_proven_height(frame.from_height - 1)
-            self._next_height = frame.from_height
-        self.handle_frame(frame, size_bytes)
-
-    def _check_proven_height(self, height: int) -> None:
-        if height > self._verifier.highest_height:
-            raise ProtocolError(f"a frame claims a height beyond the proven {self._verifier.highest_height}")
-
-    async def _check_progress(self, channel: Channel, endpoint: str) -> None:
-        """Returns when `channel` has ended, and ends it if its height departs from the chain's proven height."""
-        height, proven_height = 0, self._verifier.highest_height
-        recent_heights = deque([0] * round(MAX_FRAME_INTERVAL_S / PROBE_INTERVAL_S))
-        idle_s, idle_start_time_ms, late_count = 0.0, 0, 0
-        while not (await asyncio.wait([channel.end_cause], timeout=PROBE_INTERVAL_S))[0]:
-            self._context.monitor.keep_running()
-            progress = (self._next_height or 1) - 1 - height
-            chain_progress = self._verifier.highest_height - proven_height
-            height += progress
-            recent_heights.append(height)
-            if progress > 0 or idle_start_time_ms == 0:
-                idle_s, idle_start_time_ms = 0.0, self._verifier.highest_time_ms
-                proven_height += chain_progress
-            else:
-                idle_s += PROBE_INTERVAL_S
-            if progress > 0:
-                late_count = self._count_late_checks(late_count, height, progress < MIN_CATCH_UP_RATIO * chain_progress)
-            elif late_count > 0:
-                late_count += 1
-            timeout_scale = 1 if self._next_height is None else self._timeout_scale.get_scale()
-            # A halted chain sends no frames on any validator.
-            chain_idle_s = (self._verifier.highest_time_ms - idle_start_time_ms) / 1000 if height else idle_s
-            if min(idle_s, chain_idle_s) >= timeout_scale * MAX_FRAME_INTERVAL_S:
-                if self._next_height is not None:
-                    self._timeout_scale.record_excess(endpoint, timeout_scale)
-                channel.end_channel(TimeoutError(f"the stream has stayed at height {height} for {idle_s} s"))
-            elif recent_heights.popleft() > self._verifier.highest_height:
-                channel.end_channel(TimeoutError(f"no validator proves the stream's height {height}"))
-            elif late_count >= self._late_check_limit and len(self._transport.endpoints) > 1:
-                # If this process is the slow side, every endpoint looks late.
-                self._late_check_limit = min(2 * self._late_check_limit, MAX_LATE_CHECK_COUNT)
-                channel.end_channel(TimeoutError(f"the stream is at height {height}, the chain at {proven_height}"))
-
-    def _count_late_checks(self, late_count: int, height: int, is_slow: bool) -> int:
-        if self._context.monitor.is_late(height):
-            return late_count + 1 if is_slow else 0
-        self._late_check_limit = max(MIN_LATE_CHECK_COUNT, self._late_check_limit - 1)
-        self._context.pool.backoff_factor = 1.0
-        if self._failure_count == 0:
-            self._tried_endpoints.clear()
-            self._timeout_scale.reset_scale()
-        return 0
-
-    async def _handle_failure(self, connection: StreamConnection, error: Exception) -> None:
-        endpoint = connection.endpoint
+    def _handle_failure(self, endpoint: str, error: Exception, is_recorded: bool) -> None:
         if type(error) is not ResubscribeError:
             self._tried_endpoints.add(endpoint)
         if isinstance(error, ResubscribeError):
@@ -296,6 +277,6 @@ class Subscription(ABC, Generic[T]):
             raise StreamError(f"cannot open a connection: {error}")
         if isinstance(error, CursorError | HistoryUnavailableError):
             self._cursor_errors[endpoint] = error
-        if not isinstance(error, HistoryUnavailableError) and error is not connection.failure:
+        if not isinstance(error, HistoryUnavailableError) and not is_recorded:
             self._transport.record_failure(endpoint, error)
         self._failure_count += 1

@@ -24,6 +24,8 @@ LOCK_RETRY_DELAY_S = 0.001
 MAX_DEFERRED_LOG_CALLS = 1 << 16
 # `close` waits this long for callbacks, which can need a lock of the code that its signal handler has interrupted.
 DEFERRED_CALL_TIMEOUT_S = 10.0
+# `result` waits this long for the earlier `on_update` calls of its request, which a blocked callback can delay.
+UPDATE_CALL_TIMEOUT_S = 0.1
 
 T = TypeVar("T")
 Call = Callable[[], object]
@@ -65,13 +67,22 @@ class LoopThread:
         self._deferred_thread = threading.Thread(
             target=self._run_queued_calls, args=[self._deferred_calls], name="furrow-deferred", daemon=True
         )
+        self._outcome_thread = threading.Thread(target=self._run_outcome_calls, name="furrow-outcomes", daemon=True)
         self._loop_thread.start()
         self._deferred_thread.start()
-        threading.Thread(target=self._run_outcome_calls, name="furrow-outcomes", daemon=True).start()
+        self._outcome_thread.start()
 
     def check_process(self) -> None:
         if os.getpid() != self._process_id:
             raise InvalidInputError(f"the client belongs to process {self._process_id}; create another after a fork")
+
+    def check_caller(self) -> None:
+        """Raises InvalidInputError where a wait for the event loop would never end."""
+        self.check_process()
+        if threading.get_ident() in (self._loop_thread.ident, self._outcome_thread.ident) and not self._is_closed:
+            raise InvalidInputError(
+                "the client was called on its own event loop, as by a finalizer; use another thread"
+            )
 
     def schedule_call(self, call: Call) -> None:
         """Either `call` runs on the event loop before the shutdown, or this raises ClientClosedError."""
@@ -97,6 +108,7 @@ class LoopThread:
             tasks[0].add_done_callback(finished_tasks.put)
 
         try:
+            self.check_caller()
             self.schedule_call(start_task)
             task = finished_tasks.get()
         except BaseException:
@@ -111,8 +123,23 @@ class LoopThread:
             raise ClientClosedError
         return task.result()
 
+    def wait_for_scheduled_calls(self) -> None:
+        """Returns at once where a wait is impossible."""
+        with suppress(ClientClosedError, InvalidInputError):
+            self.run_coroutine(asyncio.sleep(0))
+
     def defer_call(self, call: Call) -> None:
         self._deferred_calls.put(call)
+
+    def defer_callback(self, callback: Callable[[T], object], argument: T) -> None:
+        self.defer_call(partial(callback, argument))
+
+    def wait_for_deferred_calls(self, timeout_s: float) -> None:
+        if threading.current_thread() is not self._deferred_thread and not self._is_closed:
+            marker: SimpleQueue[None] = SimpleQueue()
+            self.defer_callback(marker.put, None)
+            with suppress(Empty):
+                marker.get(timeout=timeout_s)
 
     def defer_outcome_call(self, call: Call) -> None:
         self._outcome_calls.put(call)
@@ -137,9 +164,10 @@ class LoopThread:
         self._is_closed = True
         with suppress(RuntimeError):  # A concurrent call has closed the event loop.
             asyncio.run_coroutine_threadsafe(self._shut_down(close_client), self._loop)
-        if threading.current_thread() not in (self._loop_thread, self._deferred_thread):
+        if threading.current_thread() not in (self._loop_thread, self._outcome_thread):
             self._loop_thread.join()
-            self._deferred_thread.join(DEFERRED_CALL_TIMEOUT_S)
+            if threading.current_thread() is not self._deferred_thread:
+                self._deferred_thread.join(DEFERRED_CALL_TIMEOUT_S)
 
     def _run_loop(self) -> None:
         self._loop.run_forever()
@@ -191,18 +219,24 @@ class ThreadFuture(Future[T]):
     _waiters: list[Any]
     _done_callbacks: list[Callable[[Future[T]], object]]
 
-    def __init__(self, thread: LoopThread) -> None:
+    def __init__(self, thread: LoopThread, has_update_callback: bool) -> None:
         super().__init__()
+        self._has_update_callback = has_update_callback
         self._thread = thread
         self.set_running_or_notify_cancel()
 
     def result(self, timeout: float | None = None) -> T:
-        self._check_process()
-        return super().result(timeout)
+        self.exception(timeout)
+        return super().result()
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
-        self._check_process()
-        return super().exception(timeout)
+        if not self.done():
+            self._thread.check_caller()
+        error = super().exception(timeout)
+        if self._has_update_callback:
+            self._has_update_callback = False
+            self._thread.wait_for_deferred_calls(UPDATE_CALL_TIMEOUT_S)
+        return error
 
     def deliver_outcome(self, outcome: T | Exception) -> None:
         """Called on the event loop."""
@@ -225,8 +259,4 @@ class ThreadFuture(Future[T]):
             else:
                 self.set_result(outcome)
         for callback in callbacks:
-            self._thread.defer_call(partial(callback, self))
-
-    def _check_process(self) -> None:
-        if not self.done():
-            self._thread.check_process()
+            self._thread.defer_callback(callback, self)

@@ -18,7 +18,9 @@ import aiohttp
 
 from furrow.codec import U64, Codec
 from furrow.endpoints import EndpointRanking
-from furrow.errors import ClientClosedError, ConfigurationError, ProtocolError, SizeLimitError
+from furrow.epoch_download import EpochDownloader, find_highest_certificate
+from furrow.epochs import EpochHistory
+from furrow.errors import ClientClosedError, ConfigurationError, InvalidInputError, ProtocolError, SizeLimitError
 from furrow.genesis import Genesis, get_max_faulty_count
 from furrow.limit_scale import LimitScale
 from furrow.settings import Settings
@@ -27,6 +29,7 @@ SUBPROTOCOL = "furrow.binary.v1"
 # Of a WebSocket message or a page of history, until correct endpoints exceed it.
 MAX_MESSAGE_BYTES = 32 << 20
 MAX_STATE_RESPONSE_BYTES = 4 << 20
+MAX_STATUS_BYTES = 64 << 10
 # A parsed JSON value takes up to 25 times its text, so the values are limited as well as the bytes.
 MIN_BYTES_PER_JSON_VALUE = 16
 # The delay after every endpoint has failed once.
@@ -40,8 +43,6 @@ STATUS_LIFETIME_S = 0.25
 COMMIT_INTERVAL_COUNT = 4
 # A node is stalled after this long without a commit, in addition to those intervals.
 MAX_COMMIT_DELAY_MS = 2000
-# Further queries wait, because a backlog in this process would make every endpoint seem to time out.
-MAX_CONCURRENT_QUERY_REQUESTS = 256
 # The failures of one endpoint. OSError includes TimeoutError.
 ENDPOINT_ERRORS = (aiohttp.ClientError, OSError, ProtocolError)
 
@@ -64,19 +65,21 @@ class StaleAnswerError(ProtocolError):
     """The endpoint's state may be older than the chain's, possibly by only milliseconds."""
 
 
+def get_max_commit_age_ms(genesis: Genesis) -> int:
+    return MAX_COMMIT_DELAY_MS + COMMIT_INTERVAL_COUNT * genesis.block_interval_ms
+
+
 @dataclass(slots=True)
 class _NodeProgress:
     time_ms: U64
-    committed_height: U64
     committed_time_ms: U64
     last_commit_age_ms: U64 | None
     refusal: str | None
     recovering: bool
     syncing: bool
-    is_follower: bool
 
     def is_stalled(self, genesis: Genesis) -> bool:
-        max_age_ms = MAX_COMMIT_DELAY_MS + COMMIT_INTERVAL_COUNT * genesis.block_interval_ms
+        max_age_ms = get_max_commit_age_ms(genesis)
         if self.last_commit_age_ms is None or self.last_commit_age_ms > max_age_ms:
             return True
         has_old_block = self.time_ms - self.committed_time_ms > max_age_ms + 2 * genesis.max_clock_skew_ms
@@ -126,31 +129,57 @@ async def _read_body(response: aiohttp.ClientResponse, max_bytes: int, on_chunk:
     return body
 
 
+def _parse_response(path: str, status: int, body: bytearray) -> Any:
+    if status == HTTPStatus.NOT_FOUND:
+        return None
+    if status != HTTPStatus.OK:
+        error_type = HistoryUnavailableError if status == HTTPStatus.GONE else ConnectionError
+        cause = body[:200].decode(errors="replace")
+        if status == HTTPStatus.BAD_REQUEST and "unknown field" in cause:
+            cause += "; upgrade the node if its release is older than this client's"
+        raise error_type(f"HTTP status {status} for {path}: {cause}")
+    try:
+        value = json.loads(body)
+    except (ValueError, RecursionError):
+        value = None
+    if not isinstance(value, dict):
+        raise NotAnApiError(f"the response to {path} is not a JSON object: {bytes(body[:40])!r}")
+    return value
+
+
 class Transport:
     """Connects to `endpoints`. It belongs to the event loop of its first use."""
 
-    def __init__(self, endpoints: list[str], settings: Settings, genesis: Genesis) -> None:
+    def __init__(self, endpoints: list[str], settings: Settings, genesis: Genesis, history: EpochHistory) -> None:
         self.endpoints = endpoints
         self.ranking = EndpointRanking(endpoints)
         self.settings = settings
         self.genesis = genesis
+        self.epoch_downloader = EpochDownloader(history, self._fetch_epoch_page)
         max_faulty_count = settings.max_faulty_endpoints
         # This many endpoints include a correct one, so an unprovable statement needs this many.
         self.confirmation_count = 1 + (get_max_faulty_count(genesis) if max_faulty_count is None else max_faulty_count)
-        # For a statement that makes nothing final, all endpoints suffice if there are fewer.
+        # For a decision that is no answer, such as to raise a limit or to give up, all endpoints suffice if fewer.
         self.agreement_count = min(self.confirmation_count, len(endpoints))
         # Of MAX_MESSAGE_BYTES. A single endpoint raises it only if `max_faulty_endpoints` is 0.
         self.size_scale = LimitScale(min(self.confirmation_count, max(2, len(endpoints))))
         self.list_length_scale = LimitScale(self.agreement_count)  # Of MAX_LIST_LENGTH.
-        self.query_capacity = asyncio.Semaphore(max(1, MAX_CONCURRENT_QUERY_REQUESTS // self.agreement_count))
-        self.single_query_capacity = asyncio.Semaphore(MAX_CONCURRENT_QUERY_REQUESTS)  # For one endpoint's answer.
-        self.receiving_counts: Counter[str] = Counter()  # Of the response bodies that are arriving, by endpoint.
-        self.silent_endpoints: set[str] = set()  # Those without a status since their last timeout.
+        self.download_counts: Counter[str] = Counter()  # Of the answers that are arriving, by endpoint.
         self.is_closed = False
         self.execute_log_call: Callable[[Callable[[], None]], None] = operator.call
+        self._loop: asyncio.AbstractEventLoop | None = None
         self._session: aiohttp.ClientSession | None = None
         self._checked_endpoints: dict[str, _CheckedStatus] = {}
         self._configuration_errors: dict[str, Exception] = {}
+
+    def check_event_loop(self) -> None:
+        """Raises InvalidInputError on any event loop but that of the first call, where a wait would never end."""
+        loop = asyncio.get_running_loop()
+        self._loop = self._loop or loop
+        if loop is not self._loop:
+            raise InvalidInputError(
+                "the Client belongs to another event loop; create one for each, or a BlockingClient"
+            )
 
     def get_response_timeout_s(self, endpoint: str, round_trip_count: int) -> float:
         """Returns the time after which an exchange of `round_trip_count` round trips is overdue."""
@@ -166,8 +195,6 @@ class Transport:
         self.ranking.demote_endpoint(endpoint)
         self._checked_endpoints.pop(endpoint, None)
         self._configuration_errors.pop(endpoint, None)
-        if isinstance(error, TimeoutError):
-            self.silent_endpoints.add(endpoint)
         if isinstance(error, NotAnApiError | WrongChainError | aiohttp.ClientSSLError):
             self._configuration_errors[endpoint] = error
 
@@ -191,7 +218,7 @@ class Transport:
     async def fetch_status(self, endpoint: str) -> dict[str, Any]:
         """Also measures the round trip and checks the chain id."""
         start_time = time.monotonic()
-        status: dict[str, Any] | None = await self._fetch_object(endpoint, "/v1/status", MAX_STATE_RESPONSE_BYTES)
+        status: dict[str, Any] | None = await self._fetch_object(endpoint, "/v1/status", MAX_STATUS_BYTES)
         if status is None or "chain_id" not in status:
             raise NotAnApiError("it has no /v1/status; expected the URL of a node's client API")
         if status["chain_id"] != (chain_id := self.genesis.chain_id.hex()):
@@ -200,7 +227,6 @@ class Transport:
         progress = _PROGRESS_CODEC.parse_json(status)
         is_stalled = progress.is_stalled(self.genesis)
         self._checked_endpoints[endpoint] = _CheckedStatus(time.monotonic(), is_stalled, progress)
-        self.silent_endpoints.discard(endpoint)
         self._configuration_errors.pop(endpoint, None)
         return status
 
@@ -208,18 +234,10 @@ class Transport:
         """By its latest status. Either the node is behind or cut off, or the chain has halted."""
         return endpoint in self._checked_endpoints and self._checked_endpoints[endpoint].is_stalled
 
-    def is_follower(self, endpoint: str) -> bool:
-        return endpoint in self._checked_endpoints and self._checked_endpoints[endpoint].progress.is_follower
-
     def get_refusal_code(self, endpoint: str) -> str | None:
         """Returns the `refusal` of its latest status."""
         status = self._checked_endpoints.get(endpoint)
         return status.progress.refusal if status else None
-
-    def get_claimed_height(self, endpoint: str) -> int:
-        """Returns the `committed_height` of its latest status, or 0."""
-        status = self._checked_endpoints.get(endpoint)
-        return status.progress.committed_height if status else 0
 
     def estimate_node_time_ms(self, monotonic_time: float) -> float:
         """Returns the median of the nodes' clocks at `monotonic_time`, less the one-way delay; infinity if unknown."""
@@ -233,18 +251,6 @@ class Transport:
         With `silence_timeout_s`, the caller must limit the total time, which is otherwise `failover_timeout_s`.
         """
         await self._refresh_status(endpoint)
-        if not (self.is_stalled(endpoint) and path.startswith(("/v1/accounts/", "/v1/orders/", "/v1/markets"))):
-            return await self._fetch_limited_object(endpoint, path, silence_timeout_s)
-        path += ("&" if "?" in path else "?") + "allow_stalled=true"
-        body = await self._fetch_limited_object(endpoint, path, silence_timeout_s)
-        # The caller judges `body` by `is_stalled`, and a concurrent call can have removed or replaced the status.
-        if endpoint not in self._checked_endpoints:
-            await self.fetch_status(endpoint)
-        if not self.is_stalled(endpoint):
-            raise StaleAnswerError("the node was stalled at the start of the query")
-        return body
-
-    async def _fetch_limited_object(self, endpoint: str, path: str, silence_timeout_s: float | None) -> Any:
         if "proofs=true" not in path:
             return await self._fetch_object(endpoint, path, MAX_STATE_RESPONSE_BYTES, silence_timeout_s)
         size_scale = self.size_scale.get_scale()
@@ -253,6 +259,23 @@ class Transport:
         except SizeLimitError:
             self.record_size_excess(endpoint, size_scale)
             raise
+
+    async def fetch_proof(self, endpoint: str, path: str, silence_timeout_s: float) -> Any:
+        """Like `fetch_json`, but in a single request, because a verified proof needs no check of the chain id."""
+        if not self.settings.verify_proofs:
+            return await self.fetch_json(endpoint, path, silence_timeout_s)
+        status, body, _ = await self._fetch_response(endpoint, path, MAX_STATE_RESPONSE_BYTES, silence_timeout_s)
+        if status == HTTPStatus.NOT_FOUND:
+            await self._refresh_status(endpoint)
+        return await self._parse_proven_response(endpoint, path, status, body)
+
+    @contextmanager
+    def track_download(self, endpoint: str) -> Iterator[None]:
+        self.download_counts[endpoint] += 1
+        try:
+            yield
+        finally:
+            self.download_counts[endpoint] -= 1
 
     async def open_socket(self, endpoint: str, max_message_bytes: int) -> aiohttp.ClientWebSocketResponse:
         """The caller answers pings."""
@@ -280,6 +303,27 @@ class Transport:
     async def _fetch_object(
         self, endpoint: str, path: str, max_bytes: int, silence_timeout_s: float | None = None
     ) -> Any:
+        status, body, is_new_connection = await self._fetch_response(endpoint, path, max_bytes, silence_timeout_s)
+        if is_new_connection and path != "/v1/status":
+            await self.fetch_status(endpoint)  # Another chain's node may have taken the address.
+        return await self._parse_proven_response(endpoint, path, status, body)
+
+    async def _parse_proven_response(self, endpoint: str, path: str, status: int, body: bytearray) -> Any:
+        """Also fetches the epochs that the response's certificates need."""
+        document = _parse_response(path, status, body)
+        if self.settings.verify_proofs and b'"certificate"' in body:
+            await self.epoch_downloader.fetch_epochs_of(endpoint, find_highest_certificate(document))
+        return document
+
+    async def _fetch_epoch_page(self, endpoint: str, path: str) -> Any:
+        status, body, _ = await self._fetch_response(endpoint, path, MAX_STATE_RESPONSE_BYTES, None)
+        return _parse_response(path, status, body)
+
+    async def _fetch_response(
+        self, endpoint: str, path: str, max_bytes: int, silence_timeout_s: float | None
+    ) -> tuple[int, bytearray, bool]:
+        """Returns the HTTP status, the body and whether the connection is new."""
+
         def extend_timeout() -> None:
             if silence_timeout_s is not None:
                 timeout.reschedule(asyncio.get_running_loop().time() + silence_timeout_s)
@@ -290,28 +334,9 @@ class Transport:
                 asyncio.timeout(silence_timeout_s or self.settings.failover_timeout_s) as timeout,
                 self._get_session().get(endpoint + path, trace_request_ctx=trace) as response,
             ):
-                self.receiving_counts[endpoint] += 1
-                try:
+                with self.track_download(endpoint):
                     body = await _read_body(response, max_bytes, extend_timeout)
-                finally:
-                    self.receiving_counts[endpoint] -= 1
-        if trace["is_new_connection"] and path != "/v1/status":
-            await self.fetch_status(endpoint)  # Another chain's node may have taken the address.
-        if response.status == HTTPStatus.NOT_FOUND:
-            return None
-        if response.status != HTTPStatus.OK:
-            error_type = HistoryUnavailableError if response.status == HTTPStatus.GONE else ConnectionError
-            cause = body[:200].decode(errors="replace")
-            if response.status == HTTPStatus.BAD_REQUEST and "unknown field" in cause:
-                cause += "; upgrade the node if its release is older than this client's"
-            raise error_type(f"HTTP status {response.status} for {path}: {cause}")
-        try:
-            value = json.loads(body)
-        except (ValueError, RecursionError):
-            value = None
-        if not isinstance(value, dict):
-            raise NotAnApiError(f"the response to {path} is not a JSON object: {bytes(body[:40])!r}")
-        return value
+        return response.status, body, trace["is_new_connection"]
 
     def _get_session(self) -> aiohttp.ClientSession:
         if self.is_closed:

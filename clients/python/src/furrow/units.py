@@ -1,16 +1,27 @@
 """Exact conversion between decimals and the chain's integers."""
 
-import secrets
 from decimal import ROUND_CEILING, ROUND_FLOOR, ROUND_HALF_EVEN, Context, Decimal, InvalidOperation
 from typing import Literal
 
-from furrow.actions import CancelAllInMarket, OraclePrice, PlaceOrder, ReplaceOrder, Side, TimeInForce
+from furrow.actions import (
+    CancelAllInMarket,
+    ExitOrder,
+    OraclePrice,
+    PlaceOrder,
+    PlaceTriggerOrder,
+    ReplaceOrder,
+    Side,
+    TimeInForce,
+    TriggerKind,
+)
 from furrow.errors import InvalidInputError
 from furrow.genesis import MarketConfig
+from furrow.trigger_orders import draw_client_order_id
 
 MAX_TICKS = 10**9
 MAX_LOTS = (1 << 48) - 1
 MAX_AMOUNT = (1 << 63) - 1
+DEFAULT_MAX_SLIPPAGE = "0.01"
 
 Number = Decimal | str | int
 Rounding = Literal["down", "up", "nearest"]
@@ -62,6 +73,9 @@ class Scale:
         return units
 
 
+SLIPPAGE_SCALE = Scale("max_slippage", 6, 999_999)
+
+
 class Market:
     """Builds actions from decimal prices and quantities. `price` and `quantity` convert in both directions."""
 
@@ -101,10 +115,45 @@ class Market:
         good_till_ms: int = 0,
     ) -> PlaceOrder:
         """`client_order_id` defaults to 63 random bits."""
-        if client_order_id is None:
-            client_order_id = secrets.randbits(63)
+        client_order_id = draw_client_order_id(client_order_id)
         ticks, lots = self.price.to_units(price), self.quantity.to_units(quantity)
         return PlaceOrder(self.index, side, ticks, lots, client_order_id, time_in_force, is_reduce_only, good_till_ms)
+
+    def make_exit(
+        self,
+        kind: TriggerKind,
+        trigger_price: Number,
+        *,
+        limit_price: Number | None = None,
+        max_slippage: Number = DEFAULT_MAX_SLIPPAGE,
+        client_order_id: int | None = None,
+    ) -> ExitOrder:
+        """For `attach_exits`. Without a `limit_price`, it fills within the fraction `max_slippage` of the mark."""
+        limit_ticks = None if limit_price is None else self.price.to_units(limit_price)
+        ticks, slippage_ppm = self.price.to_units(trigger_price), SLIPPAGE_SCALE.to_units(max_slippage)
+        return ExitOrder(kind, ticks, draw_client_order_id(client_order_id), limit_ticks, slippage_ppm)
+
+    def make_trigger_order(
+        self,
+        kind: TriggerKind,
+        side: Side,
+        trigger_price: Number,
+        quantity: Number | None = None,
+        *,
+        limit_price: Number | None = None,
+        max_slippage: Number = DEFAULT_MAX_SLIPPAGE,
+        is_reduce_only: bool = True,
+        client_order_id: int | None = None,
+    ) -> PlaceTriggerOrder:
+        """Like `make_exit`, for an order of its own. Without a `quantity`, it closes the position that it finds."""
+        if quantity is None and not is_reduce_only:
+            raise InvalidInputError("quantity is required unless is_reduce_only")
+        terms = self.make_exit(
+            kind, trigger_price, limit_price=limit_price, max_slippage=max_slippage, client_order_id=client_order_id
+        )
+        lots = None if quantity is None else self.quantity.to_units(quantity)
+        fields = terms.trigger_price, terms.client_order_id, lots, terms.limit_price, terms.max_slippage_ppm
+        return PlaceTriggerOrder(self.index, side, kind, *fields, is_reduce_only)
 
     def make_replacement(self, client_order_id: int, price: Number, quantity: Number) -> ReplaceOrder:
         """`quantity` is the order's new total, including its past fills."""

@@ -1,0 +1,57 @@
+/** Sends only GET requests without custom headers, for which a browser needs no CORS preflight. */
+
+import { ByteWriter } from "../encoding/bytes.js";
+import { convertJson, type Parsed, parseJsonText, type Shape } from "../encoding/json.js";
+import { describeValue, ProtocolError, UnavailableError } from "../errors.js";
+
+const MAX_RESPONSE_BYTES = 64 << 20;
+
+export type Parameters = Record<string, string | number | bigint | boolean | undefined>;
+
+/** An endpoint's unverified refusal. `code` is an error code of docs/api.md. */
+export class RefusalError extends UnavailableError {
+  constructor(
+    readonly code: string,
+    message: string,
+  ) {
+    super(`refused with ${describeValue(code)}: ${describeValue(message)}`);
+  }
+}
+
+export function formatUrl(endpoint: string, path: string, parameters: Parameters): string {
+  const query = new URLSearchParams();
+  for (const [name, value] of Object.entries(parameters)) {
+    if (value !== undefined) query.set(name, String(value));
+  }
+  return `${endpoint}${path}?${query.toString()}`;
+}
+
+export async function fetchBytes(url: string, signal: AbortSignal): Promise<Uint8Array> {
+  const response = await fetch(url, { signal, redirect: "error", credentials: "omit", cache: "no-store" });
+  const body = await readBody(response);
+  if (response.ok) return body;
+  if (!response.headers.get("content-type")?.includes("json"))
+    throw new ProtocolError(`HTTP status ${response.status}`);
+  const { code, message } = parseBody({ code: "string", message: "string" } as const, body);
+  throw new RefusalError(code, message);
+}
+
+export async function fetchJson<S extends Shape>(shape: S, url: string, signal: AbortSignal): Promise<Parsed<S>> {
+  return parseBody(shape, await fetchBytes(url, signal));
+}
+
+function parseBody<S extends Shape>(shape: S, body: Uint8Array): Parsed<S> {
+  return convertJson(shape, parseJsonText(new TextDecoder().decode(body)));
+}
+
+async function readBody(response: Response): Promise<Uint8Array> {
+  const reader = response.body?.getReader();
+  const writer = new ByteWriter();
+  let byteCount = 0;
+  for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
+    byteCount += chunk.value.length;
+    if (byteCount > MAX_RESPONSE_BYTES) throw new ProtocolError(`the response exceeds ${MAX_RESPONSE_BYTES} bytes`);
+    writer.writeBytes(chunk.value);
+  }
+  return writer.getBytes();
+}

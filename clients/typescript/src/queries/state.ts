@@ -1,0 +1,77 @@
+/** Fetches current proofs of the state. */
+
+import { bytesToHex } from "../encoding/bytes.js";
+import { decodeValue } from "../encoding/decoder.js";
+import type { AccountQuery, BookQuery, MarketQuery, StateFrame, TotalsQuery } from "../encoding/records.js";
+import { ProofError, ProtocolError } from "../errors.js";
+import type { Endpoints } from "../network/endpoints.js";
+import { fetchBytes, formatUrl, type Parameters } from "../network/http.js";
+import { ProvenState } from "../state/proven-state.js";
+
+const MAX_PART_COUNT = 8192;
+
+export type Query = AccountQuery | BookQuery | MarketQuery | TotalsQuery;
+
+/**
+ * Returns what `evaluate` reads from a current state at or above the highest verified height. If `evaluate` throws,
+ * another endpoint is asked. With `isLatest`, the node first polls a quorum for the latest commit.
+ */
+export function fetchState<T>(
+  endpoints: Endpoints,
+  query: Query,
+  evaluate: (state: ProvenState) => T,
+  { isLatest = false, signal: querySignal }: { isLatest?: boolean; signal?: AbortSignal } = {},
+): Promise<T> {
+  const minHeight = endpoints.verifier.head.height;
+  const parameters = { min_height: minHeight, latest: isLatest };
+  return endpoints.runHedged(
+    async (url, signal) => evaluate(await fetchStateFrom(endpoints, url, query, parameters, signal)),
+    querySignal,
+  );
+}
+
+/** Fetches and verifies all parts of one endpoint's proof. */
+export async function fetchStateFrom(
+  endpoints: Endpoints,
+  url: string,
+  query: Query,
+  parameters: { min_height: bigint; latest: boolean },
+  signal: AbortSignal,
+): Promise<ProvenState> {
+  const startMs = Date.now();
+  const frame = await fetchFrame(url, query, parameters, signal);
+  const state = await ProvenState.verifyFrame(endpoints.verifier, frame, url);
+  endpoints.checkFreshness(
+    query.type === "book" ? state.readBook(query.market) : state.block,
+    startMs,
+    parameters.min_height,
+  );
+  const { partCount } = frame.proof;
+  if (partCount > MAX_PART_COUNT) throw new ProofError(`partCount ${partCount} exceeds ${MAX_PART_COUNT}`);
+  for (let partIndex = 1; partIndex < partCount; partIndex++) {
+    const part = await fetchFrame(url, query, { known_height: state.block.height, part_index: partIndex }, signal);
+    state.pages.addPages(part.proof.multiproof);
+  }
+  return state;
+}
+
+async function fetchFrame(url: string, query: Query, parameters: Parameters, signal: AbortSignal): Promise<StateFrame> {
+  const includeOrders = query.type === "account" ? query.includeOrders : undefined;
+  const allParameters = { ...parameters, include_orders: includeOrders, format: "binary" };
+  const frame = decodeValue("ServerFrame", await fetchBytes(formatUrl(url, formatPath(query), allParameters), signal));
+  if (frame.type !== "state") throw new ProtocolError(`expected a state frame, got ${frame.type}`);
+  return frame;
+}
+
+function formatPath(query: Query): string {
+  switch (query.type) {
+    case "account":
+      return `/v1/proofs/accounts/${bytesToHex(query.key)}`;
+    case "book":
+      return `/v1/proofs/markets/${query.market}/book`;
+    case "markets":
+      return query.market === null ? "/v1/proofs/markets" : `/v1/proofs/markets/${query.market}`;
+    case "totals":
+      return "/v1/proofs/totals";
+  }
+}

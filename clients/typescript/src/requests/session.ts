@@ -1,0 +1,150 @@
+/**
+ * The client's side of one session, without I/O (docs/encoding.md, "Sessions").
+ *
+ * The chain executes a request only if `after` <= `current` < `number`, so any version can be sent anywhere at any time.
+ */
+
+import { bytesToHex } from "../encoding/bytes.js";
+import type { Action, RequestBody } from "../encoding/records.js";
+import { generateRandomId } from "../integers.js";
+import type { Result } from "./outcomes.js";
+import type { EncodedRequest } from "./signing.js";
+import type { Submission, Version } from "./submission.js";
+
+/** With this many versions, a request gets another only if the latest one cannot execute. */
+const MAX_VERSION_COUNT = 32;
+const NO_ACTIONS: Action[] = [];
+
+export interface Clock {
+  localTimeMs: number;
+  /** Of the highest verified block. */
+  blockTimeMs: number;
+}
+
+export interface SessionOptions {
+  signBody(fields: Pick<RequestBody, "nonce" | "expiryMs" | "actions">): EncodedRequest;
+  /** The chain also keeps a session's record for this long after its last execution. */
+  maxLifetimeMs: number;
+  /** Nodes refuse a request that has less left. */
+  minLifetimeMs: number;
+  /** Of each version with only cancels, or without actions. */
+  cancelLifetimeMs: number;
+}
+
+export class Session {
+  /** Those without an outcome or with pending cancels, in the order of submission. */
+  readonly submissions = new Set<Submission>();
+  private readonly nonce = generateRandomId();
+  private readonly versions = new Map<string, Version>();
+  /** The latest pending cancel of each scope. */
+  private readonly pendingCancels = new Map<string, { cancel: Action; number: number }>();
+  private lastNumber = 0;
+  private provenNumber = 0;
+
+  constructor(private readonly options: SessionOptions) {}
+
+  findVersion(requestId: Uint8Array): Version | undefined {
+    return this.versions.get(bytesToHex(requestId));
+  }
+
+  /** Numbers `submission`, and returns the version to send. */
+  addSubmission(submission: Submission, clock: Clock): Version | undefined {
+    if (submission.payload.isOrdered) submission.number = ++this.lastNumber;
+    submission.deadlineMs = clock.blockTimeMs + this.options.maxLifetimeMs;
+    submission.cancelDeadlineMs = Math.min(submission.cancelDeadlineMs, submission.deadlineMs);
+    this.submissions.add(submission);
+    return this.selectVersion(submission, clock);
+  }
+
+  /** Returns the versions to send after a refusal or a timeout. */
+  renewVersions(clock: Clock): Version[] {
+    this.pendingCancels.clear();
+    return [...this.submissions].flatMap((submission) => this.selectVersion(submission, clock) ?? []);
+  }
+
+  /** Reports the result of `version`, and the failure of each request that its receipt disproves. */
+  applyResult({ submission: executed, actions }: Version, result: Result): void {
+    if (actions === executed.payload.actions) executed.reportOutcome(result);
+    const advance = result.events.find((event) => event.type === "session_advanced");
+    if (executed.isSettled) this.removeSubmission(executed);
+    if (!advance) return;
+    this.provenNumber = Math.max(this.provenNumber, executed.number);
+    for (const submission of this.submissions) {
+      if (submission.number > executed.number) break;
+      if (submission.number <= advance.previousNumber || result.timeMs > submission.deadlineMs) continue;
+      submission.reportFailure("a later request of this client executed first");
+      this.removeSubmission(submission);
+    }
+  }
+
+  removeSubmission(submission: Submission): void {
+    this.submissions.delete(submission);
+    for (const { id } of submission.versions) this.versions.delete(bytesToHex(id));
+    for (const scope of submission.payload.cancelsByScope.keys()) {
+      if (this.pendingCancels.get(scope)?.number === submission.number) this.pendingCancels.delete(scope);
+    }
+  }
+
+  private selectVersion(submission: Submission, clock: Clock): Version | undefined {
+    const { payload, number } = submission;
+    if (number !== 0 && number <= this.provenNumber) return undefined;
+    let version = submission.abandonReason ? undefined : this.renewVersion(submission, payload.actions, clock);
+    if (!version) submission.abandonReason ??= "it expired";
+    if (submission.hasPendingCancels(clock.blockTimeMs)) {
+      version ??= this.renewVersion(submission, payload.cancels, clock);
+      for (const [scope, cancel] of payload.cancelsByScope) this.pendingCancels.set(scope, { cancel, number });
+    } else if (number !== 0 && number === this.lastNumber && !submission.isSettled) {
+      // Any later receipt decides an abandoned request, so only the newest one needs a version without actions.
+      version ??= this.renewVersion(submission, NO_ACTIONS, clock);
+    }
+    return version;
+  }
+
+  private chooseAfter({ payload }: Submission, actions: Action[]): number {
+    let after = 0;
+    for (const [scope, { cancel, number }] of this.pendingCancels) {
+      if (number > after && (actions === NO_ACTIONS || !payload.repeatsCancel(scope, cancel))) after = number;
+    }
+    return after;
+  }
+
+  /** Returns a version with `actions` that nodes accept, or undefined if there can be none. */
+  private renewVersion(submission: Submission, actions: Action[], clock: Clock): Version | undefined {
+    const { payload, versions } = submission;
+    const nowMs = Math.max(clock.localTimeMs, clock.blockTimeMs);
+    const minExpiryMs = nowMs + this.options.minLifetimeMs;
+    const latest = versions.at(-1);
+    const usable = latest?.actions === actions && latest.expiryMs >= minExpiryMs ? latest : undefined;
+    if (latest && actions === payload.actions && !payload.isRenewable) return usable;
+    const after = this.chooseAfter(submission, actions);
+    // An accepted version needs new bytes, because leaders drop those that an uncommitted block has skipped.
+    if (usable?.after === after && (usable.isRefused || versions.length >= MAX_VERSION_COUNT)) return usable;
+    let expiryMs =
+      actions === NO_ACTIONS || actions === payload.cancels
+        ? nowMs + this.options.cancelLifetimeMs
+        : submission.expiryMs;
+    expiryMs = Math.min(expiryMs, actions === payload.cancels ? submission.cancelDeadlineMs : submission.deadlineMs);
+    while (versions.some((version) => version.expiryMs === expiryMs)) expiryMs--;
+    return expiryMs < minExpiryMs ? usable : this.signVersion(submission, actions, after, expiryMs);
+  }
+
+  private signVersion(submission: Submission, actions: Action[], after: number, expiryMs: number): Version {
+    const sequence: Action = { type: "sequence", number: BigInt(submission.number), after: BigInt(after) };
+    const fields = submission.payload.isOrdered
+      ? { nonce: this.nonce, actions: [...actions, sequence] }
+      : { nonce: generateRandomId(), actions };
+    const request = this.options.signBody({ ...fields, expiryMs: BigInt(expiryMs) });
+    const version = {
+      ...request,
+      submission,
+      actions,
+      after,
+      expiryMs,
+      isRefused: false,
+      expiryReporters: new Set<string>(),
+    };
+    submission.versions.push(version);
+    this.versions.set(bytesToHex(version.id), version);
+    return version;
+  }
+}

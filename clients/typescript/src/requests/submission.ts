@@ -1,0 +1,80 @@
+import type { Action, RefusedFrame } from "../encoding/records.js";
+import { describeValue } from "../errors.js";
+import { OutcomeUnknownError, RequestFailedError, type Result } from "./outcomes.js";
+import type { Payload } from "./payload.js";
+import type { EncodedRequest } from "./signing.js";
+
+/** One signed form of a submission: all its actions, only its cancels, or none. At most one version executes. */
+export interface Version extends EncodedRequest {
+  submission: Submission;
+  actions: Action[];
+  after: number;
+  expiryMs: number;
+  isRefused: boolean;
+  /** The endpoints that report it as expired. */
+  expiryReporters: Set<string>;
+}
+
+/** One call of `executeActions`. Its times are Unix times. */
+export class Submission {
+  readonly versions: Version[] = [];
+  readonly refusingUrls = new Set<string>();
+  readonly permanentlyRefusingUrls = new Set<string>();
+  /** It is 0 until the request is signed, and for an unordered request. */
+  number = 0;
+  /** No version expires later. */
+  deadlineMs = Infinity;
+  /** Why the version with all actions is no longer sent. */
+  abandonReason: string | undefined;
+  lastRefusal: RefusedFrame | undefined;
+  isSettled = false;
+  sendTimeMs = 0;
+  sendCount = 0;
+
+  /** `expiryMs` limits the version with all actions, and `cancelDeadlineMs` the cancels. */
+  constructor(
+    readonly payload: Payload,
+    readonly startTimeMs: number,
+    readonly expiryMs: number,
+    public cancelDeadlineMs: number,
+    private readonly onOutcome: (outcome: Result | Error) => void,
+  ) {}
+
+  /** Returns the versions with all actions. */
+  listFullVersions(): Version[] {
+    return this.versions.filter((version) => version.actions === this.payload.actions);
+  }
+
+  hasPendingCancels(blockTimeMs: number): boolean {
+    return this.payload.isOrdered && this.payload.cancels.length > 0 && blockTimeMs <= this.cancelDeadlineMs;
+  }
+
+  /** Only the first outcome counts. */
+  reportOutcome(outcome: Result | Error): void {
+    if (!this.isSettled) this.onOutcome(outcome);
+    this.isSettled = true;
+  }
+
+  /** Requires evidence that no full version has executed or will. */
+  reportFailure(reason: string): void {
+    this.abandonReason ??= reason;
+    this.reportOutcome(
+      new RequestFailedError(
+        this.appendRefusal(`the request did not execute: ${this.abandonReason}`),
+        this.lastRefusal,
+      ),
+    );
+  }
+
+  reportUnknown(reason: string): void {
+    const ids = this.listFullVersions().map(({ id }) => id);
+    if (ids.length === 0) this.reportFailure(reason);
+    else
+      this.reportOutcome(new OutcomeUnknownError(this.appendRefusal(`the request may have executed: ${reason}`), ids));
+  }
+
+  private appendRefusal(message: string): string {
+    const refusal = this.lastRefusal;
+    return refusal ? `${message}; the last refusal was ${refusal.code}: ${describeValue(refusal.message)}` : message;
+  }
+}

@@ -1,0 +1,147 @@
+/** Streams of events. Each event proves that none is missing before it, and proofs of the state that none is after. */
+
+import type { BlockEvents } from "../chain/verifier.js";
+import { areBytesEqual } from "../encoding/bytes.js";
+import type { Event, RetractedFrame, StateFrame, StreamFrame } from "../encoding/records.js";
+import { InvalidInputError, ProofError } from "../errors.js";
+import { notifyListener } from "../listeners.js";
+import type { Endpoints } from "../network/endpoints.js";
+import { fetchState } from "../queries/state.js";
+import { ProvenState } from "../state/proven-state.js";
+import { AUDIT_INTERVAL_MS, followEndpoints, type StreamConnection } from "./reconnection.js";
+import { advanceCursor, type Cursor, type EventSource } from "./sources.js";
+
+/** Further pending blocks are dropped. */
+const MAX_PENDING_BLOCKS = 256;
+
+/** Proven events of one block. Without events, it shows that none is missing up to `height`. */
+export interface CommittedUpdate<E = Event> extends BlockEvents<E> {
+  type: "committed";
+  cursor: Cursor;
+}
+
+/** One node's unverified preview of an uncommitted block. */
+export interface PendingUpdate {
+  type: "pending";
+  height: bigint;
+  blockId: Uint8Array;
+  events: Event[];
+}
+
+export interface StreamOptions {
+  /** By default the stream starts after the current state. */
+  cursor?: Cursor;
+  /** Ends the stream, also during a read. */
+  signal?: AbortSignal;
+  /** Gets previews during reads. One is void after its retraction, or a committed update at or above its height. */
+  onPending?: (update: PendingUpdate | RetractedFrame) => void;
+}
+
+export type EventStream<E> = AsyncGenerator<CommittedUpdate<E>, void>;
+
+export async function openEventStream<E>(
+  endpoints: Endpoints,
+  source: EventSource<E>,
+  { cursor, signal, onPending }: StreamOptions,
+): Promise<EventStream<E>> {
+  if (cursor && !(typeof cursor.height === "bigint" && typeof cursor.lastSequence === "bigint" && cursor.height > 0n)) {
+    throw new InvalidInputError("cursor must have the bigints height, from 1, and lastSequence");
+  }
+  cursor ??= await fetchState(endpoints, source.query, (state) => source.readCursor(state), { signal });
+  const reader = new EventReader(endpoints, source, { ...cursor }, onPending);
+  return followEndpoints(endpoints, signal, (connection) => reader.readUpdates(connection));
+}
+
+class EventReader<E> {
+  private pendingUpdates: PendingUpdate[] = [];
+  /** The endpoint claims to have sent all events up to this height. It is null before the subscription. */
+  private claimedHeight: bigint | null = null;
+  /** The oldest current state of this connection that counts events which have not arrived. */
+  private awaitedState: ProvenState | null = null;
+  private auditedHeight = 0n;
+
+  constructor(
+    private readonly endpoints: Endpoints,
+    private readonly source: EventSource<E>,
+    private cursor: Cursor,
+    private readonly onPending: StreamOptions["onPending"],
+  ) {}
+
+  async *readUpdates(connection: StreamConnection): EventStream<E> {
+    this.claimedHeight = this.awaitedState = null;
+    connection.subscribeStream({ type: "state", query: this.source.query, intervalMs: AUDIT_INTERVAL_MS });
+    try {
+      for (;;) {
+        const update = await this.readUpdate(connection);
+        if (update) {
+          this.cursor = { ...update.cursor };
+          this.pendingUpdates = this.pendingUpdates.filter(({ height }) => height > update.height);
+          yield update;
+        }
+        this.checkAwaitedState(connection);
+      }
+    } finally {
+      this.retractUpdates(() => true);
+    }
+  }
+
+  private async readUpdate(connection: StreamConnection): Promise<CommittedUpdate<E> | null> {
+    const frame = await connection.readStreamFrame();
+    if (frame.type === "state") return this.verifyState(connection, frame);
+    if (frame.type === "stream") return this.verifyEvents(connection.url, frame);
+    if (frame.type === "retracted") this.retractUpdates(({ blockId }) => areBytesEqual(blockId, frame.blockId));
+    if (
+      frame.type === "pending_stream" &&
+      frame.height >= this.cursor.height &&
+      this.pendingUpdates.length < MAX_PENDING_BLOCKS
+    ) {
+      const update = { type: "pending", height: frame.height, blockId: frame.blockId, events: frame.events } as const;
+      this.pendingUpdates.push(update);
+      notifyListener(this.onPending, update);
+    }
+    return null;
+  }
+
+  private async verifyState(connection: StreamConnection, frame: StateFrame): Promise<CommittedUpdate<E> | null> {
+    const state = await ProvenState.verifyFrame(this.endpoints.verifier, frame, connection.url);
+    const { height } = state.block;
+    const isNew = height > this.auditedHeight && this.endpoints.isCurrent(state.block, connection.arrivalTimeMs);
+    if (isNew) this.awaitedState ??= state;
+    const nextCursor = isNew ? advanceCursor(this.source, this.cursor, state) : null;
+    const cursor = nextCursor ?? this.cursor;
+    if (this.claimedHeight === null && this.source.canSelectEvents(state)) {
+      this.claimedHeight = cursor.height - 1n;
+      connection.subscribeStream(this.source.stream, cursor.height, this.onPending !== undefined);
+    }
+    return nextCursor ? { type: "committed", ...state.block, events: [], cursor } : null;
+  }
+
+  private async verifyEvents(url: string, { height, proof }: StreamFrame): Promise<CommittedUpdate<E> | null> {
+    if (this.claimedHeight === null) throw new ProofError("a stream frame precedes the subscription");
+    this.claimedHeight = height;
+    if (!proof) return null;
+    const block = await this.endpoints.verifier.verifyEvents(proof, url);
+    if (block.height < this.cursor.height) return null;
+    const selection = this.source.selectEvents(block, this.cursor);
+    return selection.events.length > 0 ? { type: "committed", ...block, ...selection } : null;
+  }
+
+  private checkAwaitedState(connection: StreamConnection): void {
+    if (!this.awaitedState) return;
+    const { height } = this.awaitedState.block;
+    if (!this.source.hasEventsAfter(this.cursor, this.awaitedState)) {
+      this.awaitedState = null;
+      this.auditedHeight = height;
+      connection.markCurrent();
+    } else if (this.claimedHeight !== null && this.claimedHeight >= height) {
+      throw new ProofError(`an event up to height ${height} is missing at the cursor of height ${this.cursor.height}`);
+    }
+  }
+
+  private retractUpdates(isRetracted: (update: PendingUpdate) => boolean): void {
+    for (const { blockId } of this.pendingUpdates.filter(isRetracted)) {
+      notifyListener(this.onPending, { type: "retracted", blockId });
+    }
+    this.pendingUpdates = this.pendingUpdates.filter((update) => !isRetracted(update));
+  }
+}

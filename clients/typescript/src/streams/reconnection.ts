@@ -1,0 +1,114 @@
+/** Moves a stream from one endpoint to the next. */
+
+import type { ServerFrame, Stream } from "../encoding/records.js";
+import { ProofError, UnavailableError } from "../errors.js";
+import { createChildController, waitForDelay } from "../network/abort.js";
+import { Connection } from "../network/connection.js";
+import { type Endpoints, RETRY_DELAY_MS } from "../network/endpoints.js";
+import { RefusalError } from "../network/http.js";
+import { fetchState } from "../queries/state.js";
+
+export const AUDIT_INTERVAL_MS = 1000;
+const MAX_TIMEOUT_FACTOR = 8;
+
+/** The connection of one stream. It times out unless the stream regularly proves that it is current. */
+export class StreamConnection extends Connection {
+  wasCurrent = false;
+  private deadlineMs: number;
+
+  constructor(
+    url: string,
+    signal: AbortSignal,
+    private readonly timeoutMs: number,
+  ) {
+    super(url, signal);
+    this.deadlineMs = performance.now() + timeoutMs;
+  }
+
+  subscribeStream(stream: Stream, fromHeight: bigint | null = null, sendPendingResults = false): void {
+    this.sendFrame({
+      type: "subscribe",
+      stream,
+      fromHeight,
+      sendPendingResults,
+      sendProofs: stream.type !== "state" && stream.type !== "candles",
+    });
+  }
+
+  markCurrent(): void {
+    this.wasCurrent = true;
+    this.deadlineMs = performance.now() + this.timeoutMs;
+  }
+
+  extendDeadline(durationMs: number): void {
+    this.deadlineMs += durationMs;
+  }
+
+  async readStreamFrame(): Promise<ServerFrame> {
+    const remainingMs = this.deadlineMs - performance.now();
+    if (remainingMs <= 0) throw new UnavailableError(`the stream was not current for ${this.timeoutMs} ms`);
+    const frame = await this.readFrame(remainingMs);
+    if (frame.type === "unsubscribed" || frame.type === "refused")
+      throw new RefusalError(frame.code ?? frame.type, frame.message);
+    return frame;
+  }
+}
+
+function isPermanent(error: unknown): boolean {
+  return error instanceof ProofError || (error instanceof RefusalError && error.code === "history_unavailable");
+}
+
+/**
+ * Yields the updates of `readUpdates` on one connection after another, until `signal` is aborted or the client closes.
+ *
+ * It retries without a limit, unless every endpoint has failed since the stream was current, and a correct one permanently.
+ */
+export async function* followEndpoints<U>(
+  endpoints: Endpoints,
+  signal: AbortSignal | undefined,
+  readUpdates: (connection: StreamConnection) => AsyncIterable<U>,
+): AsyncGenerator<U, void> {
+  const scope = createChildController(endpoints.signal, signal);
+  const isStopped = () => scope.signal.aborted;
+  const failures = new Map<string, unknown>();
+  let timeoutFactor = 1;
+  try {
+    while (!isStopped()) {
+      const url = endpoints.urls.find((candidate) => !failures.has(candidate));
+      if (url === undefined) {
+        if ([...failures.values()].filter(isPermanent).length >= Math.min(failures.size, endpoints.confirmationCount)) {
+          throw new UnavailableError(`no endpoint continues the stream at its cursor; ${endpoints.describeFailures()}`);
+        }
+        failures.clear();
+        // A large frame can exceed the timeout on every endpoint.
+        timeoutFactor = Math.min(2 * timeoutFactor, MAX_TIMEOUT_FACTOR);
+        await waitForDelay(RETRY_DELAY_MS, scope.signal);
+        continue;
+      }
+      const timeoutMs = timeoutFactor * (AUDIT_INTERVAL_MS + endpoints.settings.failoverTimeoutMs);
+      const connection = new StreamConnection(url, scope.signal, timeoutMs);
+      try {
+        for await (const update of readUpdates(connection)) {
+          const startMs = performance.now();
+          yield update;
+          connection.extendDeadline(performance.now() - startMs); // The reader's own time is not the endpoint's fault.
+        }
+      } catch (error) {
+        if (isStopped()) return;
+        if (connection.wasCurrent) {
+          failures.clear();
+          timeoutFactor = 1;
+        }
+        failures.set(url, error);
+        endpoints.recordFailure(url, error);
+      } finally {
+        connection.close();
+      }
+      // A hedged query ranks a live endpoint first, so that silent ones do not cost one timeout each.
+      const probe = fetchState(endpoints, { type: "totals" }, () => null, { signal: scope.signal });
+      await probe.catch(() => null);
+    }
+  } finally {
+    scope.abort();
+  }
+}

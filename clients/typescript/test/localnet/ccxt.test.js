@@ -1,0 +1,140 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import ccxt from "ccxt";
+import { furrow } from "furrow-client/ccxt";
+import { bytesToHex, Key } from "../../dist/index.js";
+import { endpoints, openFundedClient, readLocalnetFile } from "./support.js";
+
+const SYMBOL = "M6/USD:USD";
+const options = {
+  endpoints,
+  chainId: JSON.parse(readLocalnetFile("genesis.json")).chain_id,
+  settings: { orderLifetimeMs: 30_000 },
+};
+
+function openExchange(context, config) {
+  const exchange = new furrow({ options, ...config });
+  context.after(() => exchange.close());
+  return exchange;
+}
+
+async function openFundedExchange(context) {
+  const key = await Key.generateRandom();
+  await openFundedClient(context, { key });
+  return openExchange(context, { privateKey: JSON.parse(key.formatFile()).private_key });
+}
+
+function assertMembers(actual, expected) {
+  assert.deepEqual(Object.fromEntries(Object.keys(expected).map((name) => [name, actual[name]])), expected);
+  assert.doesNotThrow(() => JSON.stringify(actual));
+}
+
+test("a ccxt program quotes, trades and reads its history", async (context) => {
+  const [maker, taker] = [await openFundedExchange(context), await openFundedExchange(context)];
+  assertMembers((await maker.loadMarkets())[SYMBOL], {
+    id: "M6-PERP",
+    swap: true,
+    precision: { price: 0.01, amount: 0.0001 },
+  });
+  const ask = await maker.createOrder(SYMBOL, "limit", "sell", 2.00009, 1002.004, { postOnly: true });
+  assertMembers(ask, { status: "open", amount: 2, price: 1002, filled: 0, remaining: 2 });
+  assertMembers(await maker.editOrder(ask.id, SYMBOL, "limit", "sell", 3, 1001), {
+    id: ask.id,
+    amount: 3,
+    price: 1001,
+  });
+  const bid = await maker.createLimitBuyOrder(SYMBOL, 5, 999, { clientOrderId: "7" });
+  assertMembers(await maker.fetchOrderBook(SYMBOL), { bids: [[999, 5]], asks: [[1001, 3]] });
+
+  const entry = await taker.createMarketBuyOrder(SYMBOL, 1);
+  assertMembers(entry, { type: "market", status: "closed", filled: 1, average: 1001, cost: 1001 });
+  assertMembers((await taker.fetchPositions([SYMBOL]))[0], {
+    side: "long",
+    contracts: 1,
+    entryPrice: 1001,
+    markPrice: 1000,
+    unrealizedPnl: -1,
+  });
+  assertMembers(await maker.fetchOrder(ask.id), { status: "open", amount: 3, filled: 1, remaining: 2, average: 1001 });
+  assertMembers(await taker.createMarketBuyOrder(SYMBOL, 3), { status: "canceled", amount: 3, filled: 2 });
+  assertMembers(await taker.closePosition(SYMBOL), { side: "sell", status: "closed", filled: 3, average: 999 });
+  assertMembers(await maker.cancelOrder("7"), { id: bid.id, status: "canceled" });
+  assertMembers(await maker.fetchOrder("7"), { status: "canceled", amount: 5, filled: 3 });
+  assert.deepEqual(await maker.fetchOpenOrders(SYMBOL), []);
+
+  const trades = await maker.fetchMyTrades(SYMBOL);
+  assert.deepEqual(
+    trades.map(({ side, amount, order }) => [side, amount, order]),
+    [
+      ["sell", 1, ask.id],
+      ["sell", 2, ask.id],
+      ["buy", 3, "7"],
+    ],
+  );
+  assert.deepEqual(
+    (await taker.fetchTrades(SYMBOL, undefined, 2)).map(({ id }) => id),
+    [trades[1].id, trades[2].id],
+  );
+  assert.equal((await taker.fetchTrades(SYMBOL, 1, 1))[0].id, trades[0].id);
+  assert.deepEqual(
+    (await maker.fetchOrders(SYMBOL)).map(({ status, amount }) => [status, amount]),
+    [
+      ["closed", 3],
+      ["canceled", 5],
+    ],
+  );
+  assert.equal((await taker.fetchClosedOrders(SYMBOL)).length, 2);
+  assertMembers(await taker.withdraw("USD", 100, "0xab01"), { status: "pending", amount: 100 });
+  const total = (await taker.fetchLedger()).reduce(
+    (sum, { amount, direction }) => sum + (direction === "in" ? amount : -amount),
+    0,
+  );
+  assert.equal(total.toFixed(6), (await taker.fetchBalance()).USD.total.toFixed(6));
+  assert.deepEqual(await taker.fetchFundingHistory(), []);
+  assertMembers(await taker.fetchFundingRate(SYMBOL), { symbol: SYMBOL, markPrice: 1000 });
+  while ((await taker.fetchTicker(SYMBOL)).baseVolume < 6) await taker.sleep(50);
+  assertMembers(await taker.fetchTicker(SYMBOL), { last: 999, high: 1001, baseVolume: 6 });
+  const candles = await taker.fetchOHLCV(SYMBOL, "1m", entry.timestamp - 60_000, 10);
+  assert.deepEqual([candles[0][1], candles.at(-1)[4]], [1001, 999]);
+});
+
+test("trigger orders are listed and cancelled by id, and a stop-loss outlasts a cancel of all orders", async (context) => {
+  const exchange = await openFundedExchange(context);
+  const stop = await exchange.createTriggerOrder(SYMBOL, "market", "buy", 1, undefined, 1100);
+  assertMembers(stop, { status: "open", triggerPrice: 1100, stopLossPrice: 1100, reduceOnly: false });
+  await exchange.createTriggerOrder(SYMBOL, "limit", "buy", 1, 901, 900);
+  await exchange.createOrderWithTakeProfitAndStopLoss(SYMBOL, "limit", "buy", 1, 990, 1200, 950);
+  assert.equal((await exchange.fetchOpenOrders()).length, 5);
+  assertMembers(await exchange.cancelOrder(stop.id), { status: "canceled" });
+  assertMembers(await exchange.fetchOrder(stop.id), { status: "canceled" });
+  assert.equal((await exchange.fetchOpenOrders()).filter((order) => order.takeProfitPrice === 900).length, 1);
+  await (await openFundedExchange(context)).createLimitSellOrder(SYMBOL, 1, 1000);
+  await exchange.createMarketBuyOrder(SYMBOL, 1);
+  const stopLoss = await exchange.createStopLossOrder(SYMBOL, "market", "sell", 1, undefined, 960);
+  await exchange.cancelAllOrders(SYMBOL);
+  await exchange.cancelAllOrdersAfter(60_000);
+  assert.deepEqual(
+    (await exchange.fetchOpenOrders()).map(({ id }) => id),
+    [stopLoss.id],
+  );
+  await exchange.cancelAllOrders(undefined, { trigger: true });
+  assert.deepEqual(await exchange.fetchOpenOrders(), []);
+});
+
+test("errors have ccxt's classes", async (context) => {
+  const exchange = await openFundedExchange(context);
+  const placeOrder = (amount, params) => exchange.createOrder(SYMBOL, "limit", "buy", amount, 990, params);
+  await assert.rejects(placeOrder(1e7), ccxt.InsufficientFunds);
+  await assert.rejects(placeOrder(1, { timeInForce: "FOK" }), ccxt.OrderNotFillable);
+  await assert.rejects(placeOrder(1, { trailingPercent: 1 }), ccxt.NotSupported);
+  await assert.rejects(placeOrder(1, { clientOrderId: "abc" }), ccxt.InvalidOrder);
+  await assert.rejects(exchange.cancelOrder("1"), ccxt.OrderNotFound);
+  await assert.rejects(exchange.fetchOrder("2"), ccxt.OrderNotFound);
+  await assert.rejects(exchange.fetchTicker("X/USD:USD"), ccxt.BadSymbol);
+  await assert.rejects(
+    openExchange(context, { privateKey: bytesToHex(new Uint8Array(32)) }).fetchBalance(),
+    ccxt.AuthenticationError,
+  );
+  const otherChain = { endpoints: endpoints.slice(0, 1), chainId: "ab".repeat(32) };
+  await assert.rejects(openExchange(context, { options: otherChain }).loadMarkets(), ccxt.ExchangeNotAvailable);
+});

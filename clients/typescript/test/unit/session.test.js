@@ -1,0 +1,92 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { encodeValue, RequestFailedError } from "../../dist/index.js";
+import { Market } from "../../dist/market.js";
+import { Payload } from "../../dist/requests/payload.js";
+import { Session } from "../../dist/requests/session.js";
+import { Submission } from "../../dist/requests/submission.js";
+import { OutcomeTracker } from "../../dist/requests/tracker.js";
+import { genesis } from "../vectors.js";
+
+const ORDER = new Market(0, genesis.exchange.markets[0]).makeOrder("buy", "1", "1");
+const CANCEL = { type: "cancel_order", clientOrderId: 1n };
+const CANCEL_ALL = { type: "cancel_all" };
+
+function makeClock(timeMs) {
+  return { localTimeMs: timeMs, blockTimeMs: timeMs };
+}
+
+function startSession(...requests) {
+  let versionCount = 0;
+  const signBody = () => ({ id: encodeValue("u32", versionCount++) });
+  const session = new Session({ signBody, maxLifetimeMs: 60_000, minLifetimeMs: 250, cancelLifetimeMs: 20_000 });
+  const outcomes = [];
+  const versions = requests.map((actions, index) => {
+    const submission = new Submission(new Payload(actions), 0, 3000, 60_000, (outcome) => (outcomes[index] = outcome));
+    return session.addSubmission(submission, makeClock(0));
+  });
+  return { session, versions, outcomes };
+}
+
+test("a request waits for the latest cancel that it does not repeat", () => {
+  const schedule = { type: "schedule_cancel_all", deadlineMs: 1n };
+  const { versions } = startSession(
+    [ORDER],
+    [CANCEL],
+    [ORDER],
+    [CANCEL_ALL, ORDER],
+    [ORDER, CANCEL_ALL],
+    [schedule],
+    [CANCEL_ALL],
+  );
+  assert.deepEqual(
+    versions.map(({ after }) => after),
+    [0, 0, 2, 0, 4, 5, 6],
+  );
+});
+
+test("a payment keeps its bytes, and an order gets new ones without a later expiry", () => {
+  const { session, versions } = startSession([{ type: "fund_insurance", amount: 1n }], [ORDER]);
+  const [payment, order] = session.renewVersions(makeClock(500));
+  assert.equal(payment, versions[0]);
+  assert.equal(order.expiryMs, 2999);
+});
+
+test("the cancels of an expired request are sent until their deadline", () => {
+  const { session } = startSession([CANCEL, ORDER], [ORDER], [ORDER]);
+  const describeVersions = (timeMs) =>
+    session.renewVersions(makeClock(timeMs)).map(({ actions, after, expiryMs }) => [actions, after, expiryMs]);
+  assert.deepEqual(describeVersions(50_000), [
+    [[CANCEL], 0, 60_000],
+    [[], 1, 60_000],
+  ]);
+  assert.deepEqual(describeVersions(60_001), []);
+});
+
+test("a receipt disproves only the numbers that it covers, and only up to their deadline", () => {
+  for (const [timeMs, isDisproved] of [
+    [60_000n, true],
+    [60_001n, false],
+  ]) {
+    const { session, versions, outcomes } = startSession([ORDER], [ORDER], [ORDER], [ORDER]);
+    const result = { timeMs, events: [{ type: "session_advanced", previousNumber: 1n }] };
+    session.applyResult(versions[2], result);
+    assert.deepEqual(
+      [outcomes[0], outcomes[1] instanceof RequestFailedError, outcomes[2], outcomes[3]],
+      [undefined, isDisproved, result, undefined],
+    );
+  }
+});
+
+test("only permanent refusals of f + 1 endpoints end the retries of a cancel", () => {
+  for (const [firstCode, expected] of [
+    ["overloaded", true],
+    ["malformed", false],
+  ]) {
+    const { session, versions } = startSession([CANCEL, ORDER]);
+    const tracker = new OutcomeTracker({ confirmationCount: 2, urls: ["first", "second"] }, session);
+    tracker.applyRefusal("first", { requestIds: [versions[0].id], code: firstCode });
+    tracker.applyRefusal("second", { requestIds: [versions[0].id], code: "malformed" });
+    assert.equal(versions[0].submission.hasPendingCancels(30_000), expected);
+  }
+});
