@@ -12,6 +12,7 @@ from .cluster import Cluster, parse_endpoints
 from .codec import InvalidDataError, require
 from .disk import summarize_disk
 from .history import summarize_history
+from .market_data import summarize_market_data
 from .proofs import Chain
 from .replay import summarize_chain
 from .streams import summarize_streams
@@ -41,15 +42,16 @@ def make_parser() -> argparse.ArgumentParser:
     history = commands.add_parser("history", help="check client histories against a running cluster")
     streams = commands.add_parser("streams", help="check the files of stream_recorder against a running cluster")
     chain = commands.add_parser("chain", help="replay a running cluster's chain through the reference model")
+    market_data = commands.add_parser("market-data", help="check candles, tickers and account histories")
     verdict = commands.add_parser("verdict", help="merge the summaries and print a verdict for each promise")
-    for command in (disk, history, streams, chain, verdict):
+    for command in (disk, history, streams, chain, market_data, verdict):
         command.add_argument("--genesis", type=Path, required=True)
-    for command in (disk, history, streams, chain):
+    for command in (disk, history, streams, chain, market_data):
         command.add_argument("--output-directory", type=Path, required=True)
         command.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)), help="worker processes")
-    for command in (history, streams, chain, verdict):
+    for command in (history, streams, chain, market_data, verdict):
         command.add_argument("--faulty", type=parse_validators, default="", help="validators that lie, as in 3,67-99")
-    for command in (history, streams, chain):
+    for command in (history, streams, chain, market_data):
         help_text = "the API URLs of all validators in genesis order and then of any followers, or a file of them"
         command.add_argument("--endpoints", type=parse_endpoints, required=True, help=help_text)
     disk.add_argument("--label", default="final", help=f"names the moment; {RETIRED_LABEL} before a disk is replaced")
@@ -88,6 +90,8 @@ def run_step(options: argparse.Namespace) -> int:
     cluster = Cluster(chain, options.endpoints, options.faulty)
     if options.step == "chain":
         write_summary(summarize_chain(cluster, options.jobs), chain, options.output_directory, "chain")
+    elif options.step == "market-data":
+        write_summary(summarize_market_data(cluster, options.jobs), chain, options.output_directory, "market-data")
     else:
         summarize_file = summarize_history if options.step == "history" else summarize_streams
         for index, path in enumerate(options.history_files):

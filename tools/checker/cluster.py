@@ -71,6 +71,15 @@ class Cluster:
         }
         self.sources = list(self.committed_heights)
         require(self.sources, "no honest validator is reachable")
+        self._fetch_epochs(max(self.sources, key=self.committed_heights.__getitem__))
+
+    def _fetch_epochs(self, validator: int) -> None:
+        epochs = self.chain.epochs
+        while (page := self.fetch_json(validator, f"/v1/epochs?from={len(epochs) - 1}")) and page["proofs"]:
+            for encoded_block, proof in zip(page["encoded_blocks"], page["proofs"], strict=True):
+                block = decode("BlockContent", bytes.fromhex(encoded_block))
+                certificate = convert_json("QuorumCertificate", proof["certificate"])
+                self.chain.add_epoch_proof(len(epochs) - 1, block, certificate)
 
     def fetch_body(self, validator: int, path: str) -> bytes | None:
         """Returns None if the validator is unreachable or answers with an error status."""

@@ -12,6 +12,9 @@ Record = dict[str, Any]
 Decoder = Callable[[bytes, int], tuple[Any, int]]
 Encoder = Callable[[Any], bytes]
 
+# From this index on, an event's fields follow the number of its account stamps and their length.
+FIRST_DELIMITED_EVENT_INDEX = 22
+
 
 class InvalidDataError(Exception):
     """Data that is malformed or fails verification."""
@@ -38,6 +41,11 @@ def encode_zigzag(value: int) -> int:
 @cache
 def _list_fields(record_name: str) -> list[list[str]]:
     return [field.split(":") for field in RECORDS[record_name].split()]
+
+
+@cache
+def _count_stamps(event_name: str) -> int:
+    return sum(type_name == "AccountStamp" for _, type_name in _list_fields(event_name))
 
 
 def _make_unsigned_decoder(limit: int) -> Decoder:
@@ -125,10 +133,26 @@ def _make_variant_decoder(variant_name: str) -> Decoder:
         index, offset = decode_index(data, offset)
         return alternatives[index](data, offset)
 
-    return decode_variant
+    def decode_event(data: bytes, offset: int) -> tuple[Any, int]:
+        index, offset = _decode_count(data, offset)
+        if index < FIRST_DELIMITED_EVENT_INDEX:
+            return alternatives[index](data, offset)
+        stamp_count, offset = _decode_count(data, offset)
+        fields, offset = get_decoder("bytes")(data, offset)
+        if index >= len(alternatives):
+            stamps, _ = decode_prefix("AccountStamp[]", encode_varint(stamp_count) + fields)
+            return {"type": "UnknownEvent", "index": index, "accounts": stamps, "fields": fields}, offset
+        event, size = alternatives[index](fields, 0)
+        if size != len(fields) or stamp_count != _count_stamps(event["type"]):
+            raise InvalidDataError(f"{event['type']} has stamp_count {stamp_count} and length {len(fields)}")
+        return event, offset
+
+    return decode_event if variant_name == "Event" else decode_variant
 
 
-_BLOCK_TYPES = {b"\0\2": "Version2Block", b"\0\3": "Version3Block", b"\0\4": "Version3Block"}
+_BLOCK_TYPES = {b"\0\0": "ClosingBlock", b"\0\2": "Version2Block"} | dict.fromkeys(
+    (b"\0\3", b"\0\4", b"\0\5"), "Version3Block"
+)
 
 
 def _decode_block(data: bytes, offset: int) -> tuple[Record, int]:
@@ -211,8 +235,24 @@ def _add_size(data: bytes) -> bytes:
 _NAMED_ENCODERS: dict[str, Encoder] = {
     "bytes": lambda value: _add_size(_encode_fixed_bytes(value)),
     "string": lambda value: _add_size(value.encode() if isinstance(value, str) else value),
-    "BlockContent": lambda block: encode(f"Version{min(block['rules_version'], 3)}Block", block),
+    "BlockContent": lambda block: encode(
+        "ClosingBlock" if "epoch_end" in block else f"Version{min(block['rules_version'], 3)}Block", block
+    ),
 }
+
+
+def _make_variant_encoder(variant_name: str) -> Encoder:
+    indexes = get_indexes(VARIANTS[variant_name])
+
+    def encode_variant(value: Record) -> bytes:
+        if (name := value["type"]) == "UnknownEvent":
+            return encode_varint(value["index"]) + encode_varint(len(value["accounts"])) + _add_size(value["fields"])
+        fields = encode(name, value)
+        if variant_name == "Event" and indexes[name] >= FIRST_DELIMITED_EVENT_INDEX:
+            fields = encode_varint(_count_stamps(name)) + _add_size(fields)
+        return encode_varint(indexes[name]) + fields
+
+    return encode_variant
 
 
 @cache
@@ -226,8 +266,7 @@ def _get_encoder(type_name: str) -> Encoder:
         fields = [(name, _get_encoder(field_type)) for name, field_type in _list_fields(type_name)]
         return lambda record: b"".join([encode_field(record[name]) for name, encode_field in fields])
     if type_name in VARIANTS:
-        indexes = get_indexes(VARIANTS[type_name])
-        return lambda value: encode_varint(indexes[value["type"]]) + encode(value["type"], value)
+        return _make_variant_encoder(type_name)
     if type_name in ENUMERATIONS:
         indexes = get_indexes(ENUMERATIONS[type_name])
         return lambda value: encode_varint(indexes[value] if isinstance(value, str) else value)

@@ -12,12 +12,13 @@ from .native import compute_xxh3
 from .proofs import BATCH_DOMAIN, Chain, compute_digest, hash_block, hash_header, list_headers
 from .summary import Promise, Summary, shorten_digest
 
-DISK_FORMAT_VERSIONS = (1, 2, 3, 4)
+DISK_FORMAT_VERSIONS = (1, 2, 3, 4, 5)
 FILE_HEADER = struct.Struct("<8sI32sQQ")
 FRAME = struct.Struct("<IBBQI")
 BATCH_TYPE, BLOCK_TYPE, SAFETY_TYPE, EQUIVOCATION_TYPE, COMMIT_TYPE = range(5)
 ARCHIVED_BLOCKS_TYPE, ARCHIVED_COMMIT_TYPE, ARCHIVED_STATEMENTS_TYPE, ARCHIVED_RUN_TYPE = range(10, 14)
 COMMIT_REFERENCE_TYPE = 16
+EPOCH_PROOF_TYPE = 18
 # Where a frame may start: a payload size from 1 to 2^28 - 1, a record type and a flag.
 FRAME_CANDIDATE = re.compile(rb"(?!\x00{4})...[\x00-\x0f][\x00-\x1f][\x00\x01]", re.DOTALL)
 
@@ -69,10 +70,21 @@ class _DiskScan:
         self.batch_digests: set[bytes] = set()
         self.block_batches: dict[tuple[int, str], list[bytes]] = {}
         self.parent_ids: dict[bytes, bytes] = {}  # By block id.
+        self.closing_ids: set[bytes] = set()
         # The height and block id of each vote or certificate that commits, then those of the committed block.
         self.commit_links: set[tuple[int, bytes, int, bytes]] = set()
         self.committed_headers: set[tuple[int, str]] = set()
         self.voted_heights: set[int] = set()
+
+    def add_epochs(self, path: Path) -> None:
+        records = read_records(path, self.chain) if path.exists() else []
+        for number, payload in enumerate(payload for _, kind, payload in records if kind == EPOCH_PROOF_TYPE):
+            try:
+                self.chain.add_epoch_proof(number, **decode("EpochProof", payload))
+            except InvalidDataError as error:
+                message = f"validator {self.validator} stored a proof of the end of epoch {number}: {error}"
+                return self.summary.add_violation(Promise.VALID_PROOFS, message)
+        return None
 
     def add_segment(self, path: Path) -> None:
         payloads: dict[tuple[int, int], bytes] = {}  # Those that a commit can refer to, by type and offset.
@@ -117,6 +129,8 @@ class _DiskScan:
         block_id = hash_block(block)
         self.block_batches[block["height"], shorten_digest(block_id)] = [batch["digest"] for batch in block["batches"]]
         self.parent_ids[block_id] = block["parent_id"]
+        if "epoch_end" in block:
+            self.closing_ids.add(block_id)
         self.summary.add_proposal(block["height"], block_id, block["proposer"])
         return block_id
 
@@ -141,7 +155,7 @@ class _DiskScan:
         if record["statement"]:
             self.add_own_statement(record["statement"])
         for certificate in (record["highest_qc"], record["commit_qc"]):
-            if certificate and certificate["data"]["height"] > 0:
+            if certificate and not self.chain.is_initial_certificate(certificate):
                 self.chain.verify_certificate(certificate)
                 self.summary.add_certificate(self.chain, certificate)
 
@@ -178,6 +192,12 @@ class _DiskScan:
         depth = self.chain.commit_depth
         for height, block_id, committed_height, committed_id in sorted(self.commit_links):
             holds = height == committed_height + depth and self.find_ancestor(block_id, depth) in (committed_id, None)
+            # A vote that would commit a descendant of a closing block commits that block.
+            if committed_id in self.closing_ids and height > committed_height + depth:
+                ancestors = (
+                    self.find_ancestor(block_id, count) for count in range(depth, height - committed_height + 1)
+                )
+                holds = any(ancestor in (committed_id, None) for ancestor in ancestors)
             message = (
                 f"validator {self.validator} stored a vote at height {height} that commits height {committed_height}, "
                 f"expected its ancestor at height {height - depth}"
@@ -192,6 +212,7 @@ def summarize_disk(
     require(data_directory.is_dir(), f"{data_directory} is not a directory")
     start_s = copy_time_s or time.time()
     scan = _DiskScan(chain, validator)
+    scan.add_epochs(data_directory / "epochs")
     for path in iterate_segments(data_directory):
         scan.add_segment(path)
     scan.check_commit_rule()

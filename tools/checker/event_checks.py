@@ -5,7 +5,7 @@ from functools import cache
 
 from .cluster import get_worker_cluster
 from .codec import Record
-from .events import list_events
+from .events import MARKET_STATUS, list_events
 from .model.block_order import Request
 from .oracle_prices import OraclePrices, list_price_updates
 from .sequences import check_sequence_ranges, list_sequence_ranges
@@ -31,8 +31,14 @@ def _get_process_state() -> tuple[Ledger, OraclePrices, dict[int, int]]:
 
 def check_events(reduced_receipts: list[bytes]) -> None:
     """Call it for all blocks in order, and then finish_event_checks, in one new worker process."""
-    ledger, oracle, last_numbers = _get_process_state()
+    (ledger, oracle, last_numbers), chain = _get_process_state(), get_worker_cluster().chain
     for height, time_ms, rules_version, updates, money_events, sequence_ranges in map(marshal.loads, reduced_receipts):
+        if update := chain.get_exchange_update(ledger.height):
+            oracle.apply_update(update)
+            ledger.update_markets(oracle.configs)
+        oracle.delisted_markets.update(
+            event["market"] for event in money_events if event.get("status") == MARKET_STATUS["delisted"]
+        )
         oracle.apply_block(time_ms, rules_version, updates)
         ledger.apply_block(height, rules_version, money_events)
         check_sequence_ranges(height, sequence_ranges, last_numbers, ledger.summary)

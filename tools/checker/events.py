@@ -9,7 +9,15 @@ from .schema import ENUMERATIONS, get_indexes
 FILL_KIND = get_indexes(ENUMERATIONS["FillKind"])
 MARKET_STATUS = get_indexes(ENUMERATIONS["MarketStatus"])
 # What a pending result must leave 0.
-SEQUENCE_FIELDS = {"order_id", "old_order_id", "trade_id", "sequence"}
+SEQUENCE_FIELDS = {
+    "order_id",
+    "old_order_id",
+    "trade_id",
+    "sequence",
+    "trigger_id",
+    "withdrawal_id",
+    "account_sequence",
+}
 
 Levels = Counter[tuple[int, int]]  # A book's quantities, or their changes, by side and price.
 
@@ -22,6 +30,8 @@ def list_events(receipts: bytes) -> Iterator[Record]:
 def list_account_stamps(event: Record) -> list[Record]:
     if event["type"] == "Fill":
         return [event["maker"]["account"], event["taker"]["account"]]
+    if event["type"] == "UnknownEvent":
+        return list(event["accounts"])
     return [event[name] for name in ("account", "recipient") if event.get(name)]
 
 

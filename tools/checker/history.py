@@ -71,6 +71,10 @@ class _Observations:
             header = cluster.chain.verify_committed_frame(frame)
             self.summary.add_certificate(cluster.chain, frame["finality"]["certificate"])
             self.commits.append((time_ms, header["height"], shorten_digest(hash_header(header)), frame["request_ids"]))
+        elif kind == "FinalityFrame":
+            self.summary.count_checks(Promise.VALID_PROOFS)
+            cluster.chain.verify_finality(frame["finality"])
+            self.summary.add_certificate(cluster.chain, frame["finality"]["certificate"])
         elif validator in cluster.faulty:
             return
         elif kind == "AcceptedFrame":

@@ -43,6 +43,10 @@ def _clear_cofactor(encoded: bytes) -> bytes | None:
     return None if point == (1).to_bytes(POINT_BYTES, "little") else point
 
 
+def can_sign_requests(public_key: bytes) -> bool:
+    return _clear_cofactor(public_key) is not None
+
+
 def _encode_scalar(value: int) -> bytes:
     return (value % GROUP_ORDER).to_bytes(POINT_BYTES, "little")
 

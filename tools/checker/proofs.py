@@ -1,11 +1,13 @@
 """Digests, certificates and Merkle proofs of docs/encoding.md."""
 
 import json
+from bisect import bisect_right
 from hashlib import sha256
 from itertools import pairwise
 from pathlib import Path
 
-from .codec import Record, convert_json, decode_concatenation, decode_prefix, encode, require
+from .codec import InvalidDataError, Record, convert_json, decode_concatenation, decode_prefix, encode, require
+from .epochs import Epoch, find_closing_height
 from .native import SIGNATURE_BYTES, verify_signature
 
 GENESIS_DOMAIN, REQUEST_DOMAIN, BATCH_DOMAIN, BLOCK_DOMAIN = 16, 17, 18, 19
@@ -73,13 +75,13 @@ def list_headers(proof: Record) -> list[Record]:
 def _compute_chain_id(genesis: Record) -> bytes:
     if (version := genesis.get("format_version")) == 1:
         return compute_digest(GENESIS_DOMAIN, encode("Version1Genesis", convert_json("Version1Genesis", genesis)))
-    require(version in (2, 3), f"the genesis has format_version {version}, expected 1 to 3")
+    require(version in (2, 3, 4), f"the genesis has format_version {version}, expected 1 to 4")
     text = json.dumps(genesis, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
     return compute_digest(GENESIS_DOMAIN, encode("u32", version) + text.encode())
 
 
 class Chain:
-    """Verifies signed data from the genesis file alone."""
+    """Verifies signed data from the genesis file and the epoch proofs that it is given."""
 
     def __init__(self, genesis_file: Path) -> None:
         self.genesis: Record = json.loads(genesis_file.read_text(encoding="utf-8-sig"))  # In its JSON form.
@@ -88,7 +90,25 @@ class Chain:
         self.public_keys = [bytes.fromhex(validator["public_key"]) for validator in self.genesis["validators"]]
         self.quorum = len(self.public_keys) - (len(self.public_keys) - 1) // 3
         self.commit_depth: int = COMMIT_DEPTHS[self.genesis["commit_rule"]]
+        operator_keys = [validator.get("operator_key") for validator in self.genesis["validators"]]
+        self.epochs = [Epoch(self.chain_id, 0, self.public_keys, [key and bytes.fromhex(key) for key in operator_keys])]
         self._verified_certificates: set[bytes] = set()
+
+    def add_epoch_proof(self, number: int, block: Record, certificate: Record) -> None:
+        """Verifies the proof that ends the known epoch `number`, against any other proof of that epoch too."""
+        epoch, block_id, header = self.epochs[number], hash_block(block), certificate["data"]["committed_header"]
+        require("epoch_end" in block and header and header["block_id"] == block_id, "it commits no closing block")
+        require(block["height"] > epoch.root_height, f"height {block['height']} precedes epoch {number}")
+        self._verify_quorum(epoch, certificate)
+        epoch.verify_change(self.chain_id, self.quorum, block)
+        if number + 1 == len(self.epochs):
+            self.epochs.append(epoch.make_successor(block_id, block))
+        require(self.epochs[number + 1].id == block_id, f"two closing blocks end epoch {number}")
+
+    def get_exchange_update(self, parent_height: int) -> Record | None:
+        """Returns the update with which the block after the committed `parent_height` starts."""
+        epoch = self.epochs[bisect_right(self.epochs, parent_height, key=lambda entry: entry.root_height) - 1]
+        return epoch.exchange_update if epoch.root_height == parent_height else None
 
     def is_validator(self, node_index: int) -> bool:
         """Followers have the indexes after the validators'."""
@@ -101,31 +121,52 @@ class Chain:
         prefix, _ = decode_prefix("RequestPrefix", encoded_request)
         return make_request_id(self.hash_request(encoded_request), prefix["expiry_ms"])
 
-    def hash_vote(self, data: Record) -> bytes:
-        return compute_digest(VOTE_DOMAIN, self.chain_id + encode("VoteData", data))
+    def hash_vote(self, data: Record, epoch: Epoch | None = None) -> bytes:
+        return compute_digest(VOTE_DOMAIN, (epoch or self.epochs[0]).id + encode("VoteData", data))
 
-    def verify_signer(self, validator: int, digest: bytes, signature: bytes) -> None:
-        is_valid = self.is_validator(validator) and verify_signature(self.public_keys[validator], digest, signature)
-        require(is_valid, f"invalid signature of validator {validator}")
+    def is_signer(self, epoch: Epoch, validator: int, digest: bytes, signature: bytes) -> bool:
+        return self.is_validator(validator) and verify_signature(epoch.public_keys[validator], digest, signature)
+
+    def list_epochs_below(self, height: int) -> list[Epoch]:
+        """The latest comes first. An earlier one can sign uncertified blocks above its closing block."""
+        return [epoch for epoch in reversed(self.epochs) if epoch.root_height < height] or self.epochs[:1]
 
     def verify_statement(self, validator: int, statement: Record) -> None:
-        if statement["type"] == "Vote":
-            digest = self.hash_vote(statement["data"])
-        else:
-            content = encode("u64", statement["height"]) + statement["block_id"]
-            digest = compute_digest(PROPOSAL_DOMAIN, self.chain_id + content)
-        self.verify_signer(validator, digest, statement["signature"])
+        height = statement.get("data", statement)["height"]
+        for epoch in self.list_epochs_below(height):
+            if statement["type"] == "Vote":
+                digest = self.hash_vote(statement["data"], epoch)
+            else:
+                digest = compute_digest(PROPOSAL_DOMAIN, epoch.id + encode("u64", height) + statement["block_id"])
+            if self.is_signer(epoch, validator, digest, statement["signature"]):
+                return
+        raise InvalidDataError(f"invalid signature of validator {validator}")
+
+    def is_initial_certificate(self, certificate: Record) -> bool:
+        """An epoch starts on a certificate without signatures."""
+        data = certificate["data"]
+        return (
+            any((epoch.root_height, epoch.id) == (data["height"], data["block_id"]) for epoch in self.epochs)
+            and not certificate["signatures"]
+        )
 
     def verify_certificate(self, certificate: Record) -> None:
+        """One that commits a height must be signed by the epoch of that height."""
+        data = certificate["data"]
+        height = (data["committed_header"] or {}).get("height") or find_closing_height(data) or data["height"]
+        self._verify_quorum(self.list_epochs_below(height)[0], certificate)
+
+    def _verify_quorum(self, epoch: Epoch, certificate: Record) -> None:
         signers = [entry["signer"] for entry in certificate["signatures"]]
         require(len(signers) == self.quorum, f"{len(signers)} signers, expected {self.quorum}")
         require(signers == sorted(set(signers)), "the signers do not ascend")
-        digest = self.hash_vote(certificate["data"])
+        digest = self.hash_vote(certificate["data"], epoch)
         signatures = b"".join(entry["signature"] for entry in certificate["signatures"])
         cache_key = sha256(digest + signatures + repr(signers).encode()).digest()
         if cache_key not in self._verified_certificates:
             for entry in certificate["signatures"]:
-                self.verify_signer(entry["signer"], digest, entry["signature"])
+                is_valid = self.is_signer(epoch, entry["signer"], digest, entry["signature"])
+                require(is_valid, f"invalid signature of validator {entry['signer']}")
             self._verified_certificates.add(cache_key)
 
     def verify_finality(self, proof: Record) -> Record:

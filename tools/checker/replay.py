@@ -34,8 +34,9 @@ from .summary import Promise, Summary, shorten_digest
 
 MAX_REQUEST_BYTES = 16384
 MAX_ACTION_COUNT = 256
-MODEL_GENESIS_FORMAT_VERSION = 3
+MODEL_GENESIS_FORMAT_VERSION = 4
 FIRST_COFACTORED_RULES_VERSION = 3
+FIRST_SESSION_RULES_VERSION = 5
 MAX_EVENTS_PER_BLOCK_ACTION = 4
 PAGE_BYTES = 512
 PREFETCHED_TASKS_PER_WORKER = 2
@@ -52,12 +53,22 @@ def _list_entries(full_block: Record) -> list[bytes]:
     return entries
 
 
+def _has_valid_actions(actions: list[Record], rules_version: int) -> bool:
+    if rules_version >= FIRST_SESSION_RULES_VERSION and actions and actions[-1]["type"] == "Sequence":
+        *payload, sequence = actions
+        is_valid = sequence["after"] < sequence["number"]
+    else:
+        payload, is_valid = actions, bool(actions)
+    return is_valid and len(payload) <= MAX_ACTION_COUNT and all(action["type"] != "Sequence" for action in payload)
+
+
 def _select_requests(chain: Chain, header: Record, full_block: Record, summary: Summary) -> list[Request]:
     """Returns the requests that execute unless they are duplicates."""
     requests: list[Request] = []
     invalid_indexes = []
     entries = _list_entries(full_block)
-    is_cofactored = full_block["block"]["rules_version"] >= FIRST_COFACTORED_RULES_VERSION
+    rules_version = full_block["block"]["rules_version"]
+    is_cofactored = rules_version >= FIRST_COFACTORED_RULES_VERSION
     is_valid_signature = verify_cofactored_signature if is_cofactored else verify_signature
     for index, entry in enumerate(entries):
         try:
@@ -65,7 +76,7 @@ def _select_requests(chain: Chain, header: Record, full_block: Record, summary: 
         except InvalidDataError:
             continue
         body = request["body"]
-        if len(entry) > MAX_REQUEST_BYTES or not 1 <= len(body["actions"]) <= MAX_ACTION_COUNT:
+        if len(entry) > MAX_REQUEST_BYTES or not _has_valid_actions(body["actions"], rules_version):
             continue
         digest = chain.hash_request(entry)
         expiry_ms = body["expiry_ms"]
@@ -96,8 +107,8 @@ def _prepare_blocks(headers: list[Record], directory: Path) -> tuple[Path, Summa
         block = full_block["block"]
         is_consistent = (block["height"], block["time_ms"]) == (header["height"], header["time_ms"])
         summary.check_promise(Promise.COMMON_PREFIX, is_consistent, f"header {header['height']} differs from its block")
-        requests.append((block["rules_version"], _select_requests(cluster.chain, header, full_block, summary)))
-        reduced_receipts.append(reduce_receipts(block, requests[-1][1], receipts))
+        requests.append(_select_requests(cluster.chain, header, full_block, summary))
+        reduced_receipts.append(reduce_receipts(block, requests[-1], receipts))
     path = directory / str(headers[0]["height"])
     path.write_bytes(marshal.dumps((requests, reduced_receipts)))
     return path, summary
@@ -144,8 +155,8 @@ def _compare_results(marshalled_results: bytes) -> Summary:
 
 def _prefetch_blocks(
     pool: Pool, headers: list[Record], window: int, summary: Summary
-) -> Iterator[tuple[list[tuple[Record, tuple[int, list[Request]]]], list[bytes]]]:
-    """Yields each task's headers with their rules versions and requests, and its argument of check_events.
+) -> Iterator[tuple[list[tuple[Record, list[Request]]], list[bytes]]]:
+    """Yields each task's headers with their requests, and its argument of check_events.
 
     Stops at a missing block.
     """
@@ -197,8 +208,8 @@ def _create_model(genesis: Record) -> Exchange | None:
     if genesis["format_version"] != MODEL_GENESIS_FORMAT_VERSION:
         return None
     max_event_count = MAX_EVENTS_PER_BLOCK_ACTION * genesis["max_block_actions"]
-    barrier_lifetime_ms = genesis["max_request_lifetime_ms"] + 2 * genesis["max_clock_skew_ms"]
-    return Exchange(convert_json("ExchangeConfig", genesis["exchange"]), max_event_count, barrier_lifetime_ms)
+    config = convert_json("ExchangeConfig", genesis["exchange"])
+    return Exchange(config, max_event_count, genesis["max_request_lifetime_ms"])
 
 
 def _replay_blocks(pool: Pool, event_pool: Pool, headers: list[Record], window: int, summary: Summary) -> None:
@@ -215,10 +226,11 @@ def _replay_blocks(pool: Pool, event_pool: Pool, headers: list[Record], window: 
             summary.counters["chain_blocks_without_model"] += len(blocks)
             continue
         results = []
-        for header, (rules_version, candidates) in blocks:
-            exchange.is_version3 = rules_version == 3
+        for header, candidates in blocks:
             requests = request_log.remove_duplicates(candidates, header["time_ms"])
             summary.counters["chain_duplicates"] += len(candidates) - len(requests)
+            if update := chain.get_exchange_update(exchange.height):
+                exchange.apply_update(update)
             receipts = exchange.execute_block(header["height"], header["time_ms"], requests, request_log.is_congested())
             request_log.add_receipts(receipts)
             results.append((header, receipts))

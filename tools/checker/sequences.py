@@ -1,4 +1,4 @@
-"""Checks that order ids, trade ids and account sequence numbers in the certified events count up by one."""
+"""Checks that the ids and the account sequence numbers in the certified events count up by one."""
 
 from collections import defaultdict
 
@@ -7,7 +7,13 @@ from .events import list_account_stamps
 from .summary import Promise, Summary
 
 # A counter's key is an account id or one of these.
-ORDER_ID_KEY, TRADE_ID_KEY = -1, -2
+ORDER_ID_KEY, TRADE_ID_KEY, WITHDRAWAL_ID_KEY, TRIGGER_ID_KEY = range(-1, -5, -1)
+KEY_NAMES = {
+    ORDER_ID_KEY: "order_id",
+    TRADE_ID_KEY: "trade_id",
+    WITHDRAWAL_ID_KEY: "withdrawal_id",
+    TRIGGER_ID_KEY: "trigger_id",
+}
 
 
 def list_sequence_ranges(events: list[Record]) -> list[tuple[int, int, int]]:
@@ -19,6 +25,10 @@ def list_sequence_ranges(events: list[Record]) -> list[tuple[int, int, int]]:
             numbers.append((TRADE_ID_KEY, event["trade_id"]))
         elif event["type"] in ("OrderPlaced", "OrderReplaced") and event["order_id"] != event.get("old_order_id"):
             numbers.append((ORDER_ID_KEY, event["order_id"]))
+        elif event["type"] == "WithdrawalRecorded":
+            numbers.append((WITHDRAWAL_ID_KEY, event["withdrawal_id"]))
+        elif event["type"] == "TriggerOrderPlaced":
+            numbers.append((TRIGGER_ID_KEY, event["order"]["trigger_id"]))
         for key, number in numbers:
             if runs[key] and runs[key][-1][1] == number - 1:
                 runs[key][-1][1] = number
@@ -33,7 +43,7 @@ def check_sequence_ranges(
     """Updates `last_numbers`, which has each counter's value after the previous block."""
     for key, first, last in sequence_ranges:
         if first != (expected := last_numbers.get(key, 0) + 1):
-            name = {ORDER_ID_KEY: "order_id", TRADE_ID_KEY: "trade_id"}.get(key, f"sequence of account {key}")
+            name = KEY_NAMES.get(key, f"sequence of account {key}")
             summary.add_violation(Promise.GAPLESS_SEQUENCES, f"height {height}: {name} is {first}, expected {expected}")
         last_numbers[key] = last
     summary.count_checks(Promise.GAPLESS_SEQUENCES, sum(last - first + 1 for _, first, last in sequence_ranges))

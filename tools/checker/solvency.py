@@ -48,6 +48,16 @@ class Ledger:
     def make_lot_values(self, market: int, mark: int, funding_index: int) -> LotValues:
         return LotValues(mark, funding_index, apply_rate(mark, self.maintenance_rates_ppm[market]))
 
+    def update_markets(self, configs: list[Record]) -> None:
+        self.maintenance_rates_ppm = [int(config["maintenance_margin_ppm"]) for config in configs]
+        lot_values = self.valuator.lot_values
+        self.valuator.set_lot_values(
+            {market: self.make_lot_values(market, old.mark, old.funding_index) for market, old in enumerate(lot_values)}
+        )
+        for market in range(len(lot_values), len(configs)):
+            lot_values.append(self.make_lot_values(market, configs[market]["initial_price"], 0))
+            self.open_interests.append(0)
+
     def check_solvency(self, holds: bool, message: str, *values: object) -> None:
         """`message` is a format string for `values`."""
         if not holds and self.is_enforced:

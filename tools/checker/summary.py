@@ -39,6 +39,7 @@ class Promise(Enum):
     COMMITS_RESUME = "commits_resume"
     NO_DOUBLE_SIGNING = "no_double_signing"
     REJOIN = "rejoin"
+    MARKET_DATA = "market_data"
 
 
 def shorten_digest(digest: bytes) -> str:

@@ -9,6 +9,7 @@ MIN_CAPACITY = 10_240
 BURST_PER_EARNED_POINT = 4_000
 MAX_BURST = 38_000
 PERIODS_PER_MINUTE = 240
+MAX_OVERDRAFT_POINTS = 64 * ACTION_POINTS
 
 
 def compute_savings(earned_points: int) -> int:
@@ -43,7 +44,8 @@ class Allowances(State):
         return self.compute_points(account) // ACTION_POINTS
 
     def set_points(self, account: Account, points: int) -> None:
-        capacity, _ = self.compute_allowance_at(account, self.valuator.compute_equity(account))
+        capacity, refill = self.compute_allowance_at(account, self.valuator.compute_equity(account))
+        account.overdraft_points = max(0, account.overdraft_points - refill)
         account.used_points, account.allowance_period = max(0, capacity - points), self.now_ms // PERIOD_MS
 
     def charge_actions(self, account: Account, action_count: int) -> bool:
@@ -53,9 +55,24 @@ class Allowances(State):
         capacity, refill = self.compute_allowance_at(account, self.valuator.get_equity_bound(account))
         period = self.now_ms // PERIOD_MS
         used = 0 if refill >= account.used_points else account.used_points
-        if (used == 0 or period == account.allowance_period) and used + cost <= capacity:
+        is_refilled = used == 0 and not account.overdraft_points
+        if (is_refilled or period == account.allowance_period) and used + cost <= capacity:
             account.used_points, account.allowance_period = used + cost, period
             return True
         if (points := self.compute_points(account)) >= cost:
             self.set_points(account, points - cost)
         return points >= cost
+
+    def charge_with_overdraft(self, account: Account, action_count: int, kept_count: int) -> bool:
+        """Like charge_actions, but the overdraft pays what is not available beyond `kept_count` actions."""
+        if not kept_count and self.charge_actions(account, action_count):
+            return True
+        points = self.compute_points(account)
+        paid_count = clamp_value(points // ACTION_POINTS - kept_count, 0, action_count)
+        overdrawn_points = ACTION_POINTS * (action_count - paid_count)
+        _, refill = self.compute_allowance_at(account, self.valuator.compute_equity(account))
+        if max(0, account.overdraft_points - refill) + overdrawn_points > MAX_OVERDRAFT_POINTS:
+            return False
+        self.set_points(account, points - ACTION_POINTS * paid_count)
+        account.overdraft_points += overdrawn_points
+        return True

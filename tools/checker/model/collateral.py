@@ -2,11 +2,14 @@
 
 from collections import OrderedDict
 
-from ..codec import Record
+from ..codec import Record, encode
+from ..native import can_sign_requests
 from .allowance import NEW_ACCOUNT_POINTS, compute_savings
-from .barriers import RESERVED_BARRIER_COUNT
 from .book import Book
-from .state import EVENT, MAX_AMOUNT, Account, encode_amount
+from .state import EVENT, MAX_AMOUNT, Account, Event, encode_amount
+
+APPROVALS_PER_KEY = 65_536
+MAX_DESTINATION_BYTES = 64
 
 
 class Collateral(Book):
@@ -16,18 +19,32 @@ class Collateral(Book):
         self.total_collateral: int = config["initial_insurance_fund"]
         self.deposit_ids: OrderedDict[int, None] = OrderedDict()
         self.highest_evicted_deposit_id = -1
+        self.deposit_approvals: dict[tuple[bytes, int], tuple[int, bytes, int]] = {}
+        self.owner_keys: list[bytes] = []  # By account id.
+        self.last_withdrawal_id = 0
+        self.bridge_records: list[Event] = []  # Of this block.
+
+    def add_bridge_record(self, name: str, account: Account, **fields: object) -> None:
+        fields |= {"owner": self.owner_keys[account.id], "account_id": account.id, "account_sequence": account.sequence}
+        self.bridge_records.append((encode("Event", {"type": name, **fields}),))
 
     def get_table_fee(self, entry_count: int) -> int:
         return self.entry_fee if 4 * entry_count >= self.limits["max_accounts"] else 0
 
-    def credit_account(self, key: bytes, amount: int, saved_amount: int) -> Account | None:
-        """Grants the savings of `saved_amount`. Returns None if the account is new and max_accounts is reached."""
+    def check_recipient(self, key: bytes) -> str | None:
+        if key in self.accounts:
+            return None
+        if len(self.accounts) >= self.limits["max_accounts"]:
+            return "account_limit"
+        return None if can_sign_requests(key) else "invalid_recipient"
+
+    def credit_account(self, key: bytes, amount: int, saved_amount: int) -> Account:
+        """Grants the savings of `saved_amount`."""
         if account := self.accounts.get(key):
             points = self.compute_points(account)
-        elif len(self.accounts) < self.limits["max_accounts"]:
-            account, points = self.accounts.setdefault(key, Account(len(self.accounts))), NEW_ACCOUNT_POINTS
         else:
-            return None
+            account, points = self.accounts.setdefault(key, Account(len(self.accounts))), NEW_ACCOUNT_POINTS
+            self.owner_keys.append(key)
         account.collateral += amount
         self.set_points(account, points + compute_savings(self.get_earned_points(saved_amount)))
         return account
@@ -35,14 +52,10 @@ class Collateral(Book):
     def check_debit(self, account: Account, amount: int, fee: int = 0) -> str | None:
         if amount <= 0:
             return "invalid_amount"
-        paid_count = self.count_paid_records(account.recorded_cancel_count, len(self.recorded_cancels))
-        own_count, shared_count = self.get_barrier_counts(account, True)
-        barrier_count = own_count - RESERVED_BARRIER_COUNT if 4 * shared_count >= self.limits["max_orders"] else 0
-        record_count = max(len(account.orders), paid_count, barrier_count)
         equity = self.valuator.compute_equity(account)
-        required = max(account.initial_margin + account.order_margin, record_count * self.equity_per_order)
-        max_amount = min(account.collateral, equity - required)
-        return "insufficient_margin" if amount + fee > max_amount else None
+        order_count = account.live_order_count + len(account.trigger_ids)
+        required = max(account.initial_margin + account.order_margin, order_count * self.equity_per_order)
+        return "insufficient_margin" if amount + fee > equity - required else None
 
     def debit_account(self, account: Account, amount: int) -> None:
         account.collateral -= amount
@@ -55,7 +68,7 @@ class Collateral(Book):
             self.events.append((EVENT["EntryFeePaid"], *account.stamp_event(), encode_amount(fee)))
 
     def deposit_collateral(self, signer: bytes, action_index: int, recipient_key: bytes, amount: int) -> str | None:
-        if signer != self.config["bridge_key"] or not self.config["allows_deposit_without_id"]:
+        if signer not in self.bridge_keys or self.bridge_threshold > 1 or not self.config["allows_deposit_without_id"]:
             return "unauthorized"
         return self.credit_deposit(action_index, recipient_key, amount)
 
@@ -65,32 +78,51 @@ class Collateral(Book):
         is_new = recipient_key not in self.accounts
         if is_new and amount < self.entry_fee:
             return "deposit_below_entry_fee"
-        if (recipient := self.credit_account(recipient_key, amount, amount)) is None:
-            return "account_limit"
+        if reason := self.check_recipient(recipient_key):
+            return reason
+        recipient = self.credit_account(recipient_key, amount, amount)
         self.total_collateral += amount
         self.pay_entry_fee(recipient, self.get_table_fee(recipient.id) if is_new else 0)
         self.events.append((EVENT["Deposited"], action_index, *recipient.stamp_event(), encode_amount(amount)))
         return None
 
     def deposit_once(self, signer: bytes, action_index: int, key: bytes, amount: int, deposit_id: int) -> str | None:
-        if signer != self.config["bridge_key"]:
+        if signer not in self.bridge_keys:
             return "unauthorized"
         if deposit_id in self.deposit_ids or deposit_id <= self.highest_evicted_deposit_id:
             return "duplicate_deposit"
+        slot, deposit = deposit_id % APPROVALS_PER_KEY, (deposit_id, key, amount)
+        count = sum(
+            other == signer or self.deposit_approvals.get((other, slot)) == deposit for other in self.bridge_keys
+        )
+        if count < self.bridge_threshold:
+            self.deposit_approvals[signer, slot] = deposit
+            fields = {"action_index": action_index, "deposit_id": deposit_id, "approval_count": count}
+            self.events.append((encode("Event", {"type": "DepositApproved", **fields}),))
+            return None
         if reason := self.credit_deposit(action_index, key, amount):
             return reason
         self.deposit_ids[deposit_id] = None
+        self.add_bridge_record("DepositRecorded", self.accounts[key], deposit_id=deposit_id, amount=amount)
         if len(self.deposit_ids) > self.limits["max_deposit_ids"]:
             evicted_id, _ = self.deposit_ids.popitem(last=False)
             self.highest_evicted_deposit_id = max(self.highest_evicted_deposit_id, evicted_id)
         return None
 
     def withdraw_collateral(self, account: Account, action_index: int, amount: int) -> str | None:
+        return self.withdraw_to(account, action_index, amount, self.owner_keys[account.id])
+
+    def withdraw_to(self, account: Account, action_index: int, amount: int, destination: bytes) -> str | None:
+        if not 1 <= len(destination) <= MAX_DESTINATION_BYTES:
+            return "invalid_destination"
         if reason := self.check_debit(account, amount):
             return reason
         self.debit_account(account, amount)
         self.total_collateral -= amount
         self.events.append((EVENT["Withdrawn"], action_index, *account.stamp_event(), encode_amount(amount)))
+        self.last_withdrawal_id += 1
+        fields = {"withdrawal_id": self.last_withdrawal_id, "destination": destination, "amount": amount}
+        self.add_bridge_record("WithdrawalRecorded", account, **fields)
         return None
 
     def fund_insurance(self, account: Account, action_index: int, amount: int) -> str | None:
@@ -107,13 +139,19 @@ class Collateral(Book):
         fee = 0 if recipient_key in self.accounts else self.entry_fee
         if reason := self.check_debit(account, amount, fee):
             return reason
-        if (recipient := self.credit_account(recipient_key, amount, 0)) is None:
-            return "account_limit"
+        if reason := self.check_recipient(recipient_key):
+            return reason
+        recipient = self.credit_account(recipient_key, amount, 0)
         self.debit_account(account, amount)
         self.pay_entry_fee(account, fee)
         stamps = account.stamp_event() + recipient.stamp_event()
         self.events.append((EVENT["Transferred"], action_index, *stamps, encode_amount(amount)))
         return None
+
+    def transfer_to_existing_account(self, account: Account, action_index: int, key: bytes, amount: int) -> str | None:
+        if key not in self.accounts:
+            return "unknown_recipient"
+        return self.transfer_collateral(account, action_index, key, amount)
 
     def add_trade_key(self, account: Account, action_index: int, key: bytes) -> str | None:
         if key in account.trade_keys:
@@ -134,6 +172,5 @@ class Collateral(Book):
             return "unknown_trade_key"
         account.trade_keys -= {key}
         self.trade_key_count -= 1
-        self.record_revocation(account, key)
         self.events.append((EVENT["TradeKeyChanged"], action_index, *account.stamp_event(), key, 0))
         return None

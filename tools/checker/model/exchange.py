@@ -1,12 +1,13 @@
 """Blocks and requests."""
 
 from collections.abc import Callable
+from typing import Any
 
 from ..codec import Record
-from .block_order import CANCEL_ACTIONS, Action, Request, assign_phases, is_authorized
-from .collateral import Collateral
-from .liquidation import Liquidation
-from .orders import Orders
+from .block_order import CANCEL_ACTIONS, Action, Request, assign_phases, is_authorized, sort_sessions
+from .changes import Changes
+from .market_streams import MarketStreams
+from .sessions import Sessions
 from .state import BUY, EVENT, REJECT_REASON, Account, Event, clamp_value
 
 Receipt = tuple[bytes | None, list[Event]]
@@ -14,7 +15,22 @@ Receipt = tuple[bytes | None, list[Event]]
 EVENTS_PER_RECEIPT = 16
 FREE_LIFETIME_S = 20
 MAX_LIFETIME_COST = 256
-OWNER_ACTIONS = {"Withdraw", "Transfer", "FundInsurance", "AddTradeKey", "RevokeTradeKey"}
+ACTIONS_KEPT_BY_NO_OP = 256
+OWNER_ACTIONS = {
+    "Withdraw",
+    "WithdrawTo",
+    "Transfer",
+    "TransferToExistingAccount",
+    "FundInsurance",
+    "SetTradeKeyLossLimit",
+    "AddTradeKey",
+    "RevokeTradeKey",
+}
+EXTRA_COSTS: dict[str, Callable[[tuple[Any, ...]], int]] = {
+    "UpdateOraclePrices": lambda fields: len(fields[1]),
+    "PlaceTriggerOrder": lambda _fields: 1,
+    "PlaceBracketOrder": lambda fields: 2 * len(fields[5]),
+}
 RELEASE_ACTIONS = {*CANCEL_ACTIONS, "RevokeTradeKey"}
 
 
@@ -23,11 +39,12 @@ def _split_events(events: list[Event]) -> list[Receipt]:
     return [(None, events[index : index + EVENTS_PER_RECEIPT]) for index in range(0, len(events), EVENTS_PER_RECEIPT)]
 
 
-class Exchange(Collateral, Orders, Liquidation):
-    def __init__(self, config: Record, max_request_event_count: int, barrier_lifetime_ms: int) -> None:
+class Exchange(Changes):
+    def __init__(self, config: Record, max_request_event_count: int, max_request_lifetime_ms: int) -> None:
         super().__init__(config)
         self.max_request_event_count = max_request_event_count
-        self.barrier_lifetime_ms = barrier_lifetime_ms
+        self.sessions = Sessions(self.limits["max_sessions"], max_request_lifetime_ms)
+        self.market_streams = MarketStreams()
         self.request_event_count = 0  # In this block.
         self.executed_ids: set[bytes] = set()  # In this block.
         self.action_count = 0
@@ -47,7 +64,13 @@ class Exchange(Collateral, Orders, Liquidation):
             "CancelAllInMarket": self.cancel_all_in_market,
             "FundInsurance": self.fund_insurance,
             "Withdraw": self.withdraw_collateral,
+            "WithdrawTo": self.withdraw_to,
+            "PlaceTriggerOrder": self.place_trigger_order,
+            "CancelTriggerOrder": self.cancel_trigger_order,
+            "PlaceBracketOrder": self.place_bracket_order,
             "Transfer": self.transfer_collateral,
+            "TransferToExistingAccount": self.transfer_to_existing_account,
+            "SetTradeKeyLossLimit": self.set_loss_limit,
             "AddTradeKey": self.add_trade_key,
             "RevokeTradeKey": self.revoke_trade_key,
         }
@@ -61,18 +84,24 @@ class Exchange(Collateral, Orders, Liquidation):
             self.now_ms = self.funding_time_ms = time_ms
         self.height, self.previous_ms, self.now_ms = height, self.now_ms, time_ms
         self.request_event_count, self.executed_ids, previous_order_id = 0, set(), self.last_order_id
-        self.cancel_budget = self.record_budget = self.get_block_budget(self.limits["max_bulk_cancels_per_second"])
+        self.cancel_budget = self.get_block_budget(self.limits["max_bulk_cancels_per_second"])
         self.fill_work_pools()
+        self.sessions.remove_expired_sessions(time_ms, self.cancel_budget)
         self.run_timed_cancels()
+        self.cancel_delisted_orders()
         receipts = _split_events(self.take_events())
+        requests = sort_sessions(self.sessions, requests)
         system_requests, cancel_requests, passive_requests, taking_requests = assign_phases(self, requests)
         receipts += self.execute_requests(system_requests)
         self.apply_oracle_prices()
         receipts += _split_events(self.take_events()) + self.execute_requests(cancel_requests + passive_requests)
         self.run_steps_and_passes()
+        self.run_trigger_stage()
         receipts += _split_events(self.take_events()) + self.execute_requests(taking_requests)
         self.sample_markets(previous_order_id)
-        return receipts
+        events = (event for _, receipt_events in receipts for event in receipt_events)
+        records, self.bridge_records = self.bridge_records, []
+        return receipts + _split_events(records + self.market_streams.end_block(height, events))
 
     def take_events(self) -> list[Event]:
         events, self.events = self.events, []
@@ -80,12 +109,12 @@ class Exchange(Collateral, Orders, Liquidation):
 
     def execute_requests(self, requests: list[Request]) -> list[Receipt]:
         receipts: list[Receipt] = []
-        for request_id, self.request_expiry_ms, self.request_nonce, signer, owner, actions in requests:
+        for request in requests:
+            request_id = request[0]
             if request_id not in self.executed_ids and self.request_event_count < self.max_request_event_count:
-                self.execute_request(signer, owner, actions)
+                self.execute_request(request)
             if self.events:
                 self.executed_ids.add(request_id)
-                self.action_count += len(actions)
                 self.request_event_count += len(self.events)
                 receipts.append((request_id, self.take_events()))
         return receipts
@@ -93,54 +122,74 @@ class Exchange(Collateral, Orders, Liquidation):
     def is_system_action(self, signer: bytes, name: str) -> bool:
         if name == "UpdateOraclePrices":
             return signer in self.config["oracle_keys"]
-        return name in self.signer_actions and signer == self.config["bridge_key"]
+        return name in self.signer_actions and signer in self.bridge_keys
 
     def releases_resources(self, account: Account, is_owner: bool, actions: list[Action]) -> bool:
         released: set[object] = set()
         for name, fields in actions:
             if name not in RELEASE_ACTIONS:
                 return False
-            if name in ("CancelOrder", "CancelOrderById"):
-                order = (account.orders if name == "CancelOrder" else self.orders).get(fields[0])
+            if name in ("CancelOrder", "CancelOrderById", "CancelTriggerOrder"):
+                order = (self.orders if name == "CancelOrderById" else account.orders).get(fields[0])
                 if order and order.account is account:
                     released.add(order)
-            elif name == "CancelAllInMarket" and not self.is_version3:
+                elif name == "CancelTriggerOrder" and fields[0] in account.trigger_ids:
+                    released.add(fields[0])
+            elif name == "CancelAllInMarket":
                 orders = [order for order in account.orders.values() if order.market.index == fields[0]]
-                if not self.is_redundant_cancel(orders):
+                if orders:
                     released.add(min(orders, key=lambda order: order.id))
-            elif (name == "CancelAll" and not self.is_redundant_cancel(account.orders.values())) or (
+            elif (name == "CancelAll" and account.orders) or (
                 name == "RevokeTradeKey" and is_owner and fields[0] in account.trade_keys
             ):
                 released.add(name)
-        return len(actions) <= 2 * len(released)
+        return 0 < len(actions) <= 2 * len(released)
 
-    def compute_request_cost(self, actions: list[Action]) -> int:
-        cost = len(actions) + sum([len(fields[1]) for name, fields in actions if name == "UpdateOraclePrices"])
+    def compute_request_cost(self, actions: list[Action], expiry_ms: int) -> int:
+        cost = max(1, len(actions)) + sum(
+            [EXTRA_COSTS[name](fields) for name, fields in actions if name in EXTRA_COSTS]
+        )
         if self.is_request_log_congested:
-            cost += clamp_value((self.request_expiry_ms - self.now_ms) // 1000 - FREE_LIFETIME_S, 0, MAX_LIFETIME_COST)
+            cost += clamp_value((expiry_ms - self.now_ms) // 1000 - FREE_LIFETIME_S, 0, MAX_LIFETIME_COST)
         return cost
 
-    def execute_request(self, signer: bytes, owner: bytes, actions: list[Action]) -> None:
-        account, is_owner, self.schedule_rejection = None, signer == owner, None
+    def pay_for_request(self, account: Account, is_owner: bool, actions: list[Action], cost: int) -> bool:
+        if self.releases_resources(account, is_owner, actions):
+            return True
+        if all(name in RELEASE_ACTIONS for name, _ in actions):
+            return self.charge_with_overdraft(account, cost, 0 if actions else ACTIONS_KEPT_BY_NO_OP)
+        return self.charge_actions(account, cost)
+
+    def execute_request(self, request: Request) -> None:
+        _, expiry_ms, nonce, signer, owner, actions = request
+        if actions[0][0] in self.signer_actions and all(self.is_system_action(signer, name) for name, _ in actions):
+            self.execute_actions(None, signer, owner, actions)
+            return
+        account, key, number = self.accounts.get(owner), (owner, signer, nonce), 0
+        if account is None or not is_authorized(account, signer, owner):
+            return
+        if actions[-1][0] == "Sequence":
+            *actions, (_, (number, after)) = actions
+            if not self.sessions.can_advance(key, number, after):
+                return
+        cost = self.compute_request_cost(actions, expiry_ms) + (self.sessions.compute_record_cost(key) if number else 0)
+        if not self.pay_for_request(account, signer == owner, actions, cost):
+            return
+        self.apply_due_schedule(account)
+        self.execute_actions(account, signer, owner, actions)
+        if number:
+            self.events.append(self.sessions.advance_session(key, number, self.now_ms))
+
+    def execute_actions(self, account: Account | None, signer: bytes, owner: bytes, actions: list[Action]) -> None:
+        self.is_signed_by_trade_key, self.schedule_rejection = signer != owner, None
         self.request_work = self.max_request_work
-        if actions[0][0] in self.account_actions or not all(self.is_system_action(signer, name) for name, _ in actions):
-            account = self.accounts.get(owner)
-            if account is None or not is_authorized(account, signer, owner):
-                return
-            self.is_signed_by_owner, self.trade_key = is_owner, None if is_owner else signer
-            self.select_session(account)
-            is_free = self.releases_resources(account, is_owner, actions)
-            if not is_free and not self.charge_actions(account, self.compute_request_cost(actions)):
-                return
-            names = {name for name, _ in actions}
-            self.update_session(account, names.issubset(CANCEL_ACTIONS), "ScheduleCancelAll" in names)
+        self.is_cancel_only = all(name in CANCEL_ACTIONS for name, _ in actions)
+        self.action_count += len(actions)
         for action_index, (name, fields) in enumerate(actions):
             if name in self.signer_actions:
                 reason = self.signer_actions[name](signer, action_index, *fields)
-            elif not is_owner and name in OWNER_ACTIONS:
+            elif self.is_signed_by_trade_key and name in OWNER_ACTIONS:
                 reason = "unauthorized"
-            elif name not in RELEASE_ACTIONS and self.is_late():
-                reason = "already_cancelled"
             else:
                 reason = self.account_actions[name](account, action_index, *fields)
             if name == "ScheduleCancelAll":
@@ -175,5 +224,6 @@ class Exchange(Collateral, Orders, Liquidation):
             "chain_accounts": len(self.accounts),
             "chain_resting_orders": len(self.orders),
             "chain_fills": self.last_trade_id,
+            "chain_fired_trigger_orders": self.fired_count,
             "chain_liquidations": self.liquidation_count,
         }

@@ -22,6 +22,7 @@ from .state import (
     encode_amount,
 )
 
+TAKER_FEE_INDEX = -4  # Among the values of a Fill.
 UNITS_PER_EVENT = 128
 UNITS_PER_DELEVERAGE_FILL = 48
 UNITS_PER_ACCOUNT_LIQUIDATED = 16
@@ -64,7 +65,9 @@ class Liquidation(Prices):
             self.apply_funding()
             self.start_pass()
         max_stale_seconds = self.config["max_stale_seconds"]
-        for market in [market for market in self.markets if market.stale_seconds == max_stale_seconds]:
+        for market in [
+            market for market in self.markets if market.is_delisted or market.stale_seconds == max_stale_seconds
+        ]:
             while market.open_interest and self.get_remaining_units() > 0:
                 self.deleverage_position(_make_taker(next(reversed(market.holders[BUY])), market), market.mark)
         while self.advance_pass():
@@ -115,7 +118,7 @@ class Liquidation(Prices):
     def start_waiting(self, account: Account) -> bool:
         survives_any_step, is_solvent = self.compute_outlook(account)
         cost = self.visit_costs[account.pass_index]
-        if not self.is_version3 and (survives_any_step or is_solvent) and self.waiting_cost + cost <= MAX_WAITING_COST:
+        if (survives_any_step or is_solvent) and self.waiting_cost + cost <= MAX_WAITING_COST:
             self.waiting_accounts.append(account)
             self.waiting_cost += cost
             return True
@@ -167,9 +170,8 @@ class Liquidation(Prices):
         markets = [self.markets[index] for index in sorted(moves)]
         for market in markets:
             move = divide_truncated(moves[market.index], TICK_SCALE)
-            if not self.is_version3:
-                market.mark_remainder = moves[market.index] - move * TICK_SCALE
-                self.was_last_step_partial |= market.mark + move != market.oracle
+            market.mark_remainder = moves[market.index] - move * TICK_SCALE
+            self.was_last_step_partial |= market.mark + move != market.oracle
             if move:
                 market.mark += move
                 self.emit_mark_price(market)
@@ -196,25 +198,38 @@ class Liquidation(Prices):
 
     def liquidate_position(self, account: Account) -> None:
         equity, margin = self.valuator.compute_equity(account), account.maintenance_margin
-        if self.is_version3:
-            self.cancel_first_orders(account, "liquidation", CANCELS_PER_LIQUIDATION)
-        else:
-            count = self.cancel_first_orders(account, "liquidation", min(CANCELS_PER_LIQUIDATION, self.cancel_budget))
-            self.cancel_budget -= count
-            self.unit_count += UNITS_PER_EVENT * count
+        self.mark_all_orders(account)
+        max_count = min(CANCELS_PER_LIQUIDATION, self.cancel_budget)
+        count = self.remove_cancelled_orders(account.id, "liquidation", max_count)
+        self.cancel_budget -= count
+        self.unit_count += UNITS_PER_EVENT * count
         taker = self.select_position(account, margin - equity)
-        fee = apply_rate(self.close_position(taker), taker.market.config["liquidation_fee_ppm"])
-        payment = -min(self.valuator.compute_equity(account), fee)
+        first_event_index = len(self.events)
+        self.close_position(taker)
+        self.charge_fees(taker, first_event_index)
+        payment = max(0, -self.valuator.compute_equity(account))
         account.collateral += payment
         self.insurance_fund -= payment
         self.liquidation_count += 1
-        self.unit_count += 0 if self.is_version3 else UNITS_PER_EVENT - UNITS_PER_ACCOUNT_LIQUIDATED
-        self.unit_count += -self.visit_costs[account.pass_index] // (1 if self.is_version3 else REVISIT_COST_DIVISOR)
+        self.unit_count += UNITS_PER_EVENT - UNITS_PER_ACCOUNT_LIQUIDATED
+        self.unit_count += -self.visit_costs[account.pass_index] // REVISIT_COST_DIVISOR
         amounts = map(encode_amount, (equity, margin, payment))
         self.events.append((EVENT["AccountLiquidated"], *account.stamp_event(), *amounts))
 
-    def close_position(self, taker: Order) -> int:
-        """Returns the notional value of the fills on the book."""
+    def charge_fees(self, taker: Order, first_event_index: int) -> None:
+        notional, fee_ppm = 0, taker.market.config["liquidation_fee_ppm"]
+        for index, event in enumerate(self.events[first_event_index:], first_event_index):
+            if event[0] != EVENT["Fill"] or event[2] != LIQUIDATION:
+                continue
+            earlier_fees = apply_rate(notional, fee_ppm)
+            notional += int(event[5]) * int(event[6])
+            equity = self.valuator.compute_equity(taker.account)
+            fee = clamp_value(equity, 0, apply_rate(notional, fee_ppm) - earlier_fees)
+            taker.account.collateral -= fee
+            self.insurance_fund += fee
+            self.events[index] = (*event[:TAKER_FEE_INDEX], encode_amount(fee), *event[TAKER_FEE_INDEX + 1 :])
+
+    def close_position(self, taker: Order) -> None:
         market, sign = taker.market, SIGNS[taker.side]
         active_ms = self.previous_ms if market.reported_status == ACTIVE else market.last_active_ms
         increase_time_ms = taker.account.positions[market.index].increase_time_ms
@@ -227,17 +242,16 @@ class Liquidation(Prices):
         gain = market.get_lot_gain(-sign)
         price = get_close_price(market.get_tolerance() - gain)
         match = Match(taker, price, LIQUIDATION, max(0, market.config["maker_fee_ppm"]), 0)
-        notional = 0
         while True:
-            if not market.is_crossed_by(taker.side, price):
+            if not (maker := self.find_maker(market, taker.side, price)):
                 self.deleverage_position(taker, get_close_price(-gain))
-            elif reason := self.check_maker(match, maker := market.get_best_order(1 - taker.side)):
+            elif reason := self.check_maker(match, maker):
                 self.cancel_open_order(maker, reason)
             else:
-                notional += self.fill_order(match, maker) * maker.price
+                self.fill_order(match, maker)
                 self.review_parties(taker, [maker.account])
             if taker.open_quantity == 0 or self.get_remaining_units() <= 0:
-                return notional
+                return
 
     def deleverage_position(self, taker: Order, price: int) -> None:
         """Makes one fill."""
@@ -254,5 +268,5 @@ class Liquidation(Prices):
             surplus += old_margin - new_margin
             price = market.mark + SIGNS[side] * clamp_value(surplus // lots, 0, lot_loss)
         self.emit_fill(DELEVERAGE, Order(account, 0, 0, market, side, price, lots), taker, lots, (0, 0))
-        self.unit_count += 0 if self.is_version3 else UNITS_PER_EVENT - UNITS_PER_DELEVERAGE_FILL
+        self.unit_count += UNITS_PER_EVENT - UNITS_PER_DELEVERAGE_FILL
         self.review_parties(taker, [account])

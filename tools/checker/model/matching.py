@@ -6,8 +6,9 @@ from dataclasses import dataclass, field, replace
 
 from ..codec import Record
 from ..valuation import apply_rate
-from .book import Book, describe_order
-from .state import EVENT, SIGNS, Account, Market, Order
+from .loss_budget import LossBudget, compute_budgeted_loss, compute_fill_loss, is_budgeted
+from .resting import Resting
+from .state import SIGNS, Account, Market, Order
 
 TRADE, LIQUIDATION, DELEVERAGE = range(3)
 MAX_OPEN_INTEREST = 2**60
@@ -26,6 +27,7 @@ class Match:
     order_margin: int = 0  # The taker's, before the first step.
     step_count: int = 0
     work: int = 0
+    work_limit: int = 0
     taker_failure: str | None = None
     makers: list[Account] = field(default_factory=list)  # Of each fill.
 
@@ -37,18 +39,7 @@ def start_trade(taker: Order) -> Match:
 
 
 def get_fill_lots(maker: Order, taker: Order) -> int:
-    lots = min(maker.open_quantity, taker.open_quantity)
-    return min(lots, maker.account.get_reducible(maker.market, maker.side)) if maker.is_reduce_only else lots
-
-
-def compute_fill_loss(order: Order, price: int, lots: int, fee_ppm: int) -> int:
-    return SIGNS[order.side] * (price - order.market.mark) * lots + apply_rate(lots * price, fee_ppm)
-
-
-def _iterate_best_orders(match: Match) -> Iterator[Order]:
-    market, side = match.taker.market, match.taker.side
-    while market.is_crossed_by(side, match.price):
-        yield market.get_best_order(1 - side)
+    return min(maker.get_fillable_lots(), taker.get_fillable_lots())
 
 
 def _copy_order(order: Order, accounts: dict[int, Account], market: Market) -> Order:
@@ -60,7 +51,7 @@ def _copy_order(order: Order, accounts: dict[int, Account], market: Market) -> O
     return replace(order, account=accounts[account.id], market=market)
 
 
-class Matching(Book):
+class Matching(Resting, LossBudget):
     def __init__(self, config: Record) -> None:
         super().__init__(config)
         self.deficit_growth_count = 0  # Of accepted fills that increase a deficit at the oracle prices.
@@ -74,14 +65,17 @@ class Matching(Book):
         if is_transfer:
             self.set_points(recipient, points)
 
-    def can_fill(self, order: Order, price: int, lots: int, fee_ppm: int, order_margin: int = 0) -> bool:
-        return self.can_bear_loss(order, lots, compute_fill_loss(order, price, lots, fee_ppm), order_margin)
+    def check_fill(self, order: Order, price: int, lots: int, fee_ppm: int, order_margin: int = 0) -> str | None:
+        if not self.can_bear_loss(order, lots, compute_fill_loss(order, price, lots, fee_ppm), order_margin):
+            return "insufficient_margin"
+        if is_budgeted(order) and not self.has_loss_budget(
+            order.account, compute_budgeted_loss(order, price, lots, fee_ppm)
+        ):
+            return "trade_key_loss_limit"
+        return None
 
     def can_bear_loss(self, order: Order, lots: int, loss: int, order_margin: int = 0) -> bool:
         account, market, sign, valuator = order.account, order.market, SIGNS[order.side], self.valuator
-        capital = loss > 0 and self.compute_cancel_capital(account)
-        if capital and 3 * (valuator.compute_equity(account) - loss) < 2 * capital:
-            return False
         size = position.size if (position := account.positions.get(market.index)) else 0
         is_reducing = lots <= -sign * size
         old_initial, old_maintenance = valuator.get_margins(market.index, size)
@@ -95,7 +89,8 @@ class Matching(Book):
             for index, entry in account.positions.items()
         ]
         lag = -sum(gain for gain in gains if gain < 0)
-        if not is_reducing or loss * account.maintenance_margin > (equity - lag) * (old_maintenance - maintenance):
+        closed_margin = max(old_maintenance - maintenance, lots * market.get_lot_maintenance())
+        if not is_reducing or loss * account.maintenance_margin > (equity - lag) * closed_margin:
             return False
         if equity - loss < account.maintenance_margin - old_maintenance + maintenance:
             return False
@@ -110,7 +105,7 @@ class Matching(Book):
         if maker.account is match.taker.account:
             return "self_trade"
         lots = get_fill_lots(maker, match.taker)
-        return None if self.can_fill(maker, maker.price, lots, match.maker_fee_ppm) else "insufficient_margin"
+        return self.check_fill(maker, maker.price, lots, match.maker_fee_ppm)
 
     def check_taker(self, match: Match, maker: Order) -> str | None:
         """Returns the reason for which a step stops matching."""
@@ -119,15 +114,14 @@ class Matching(Book):
         reducible = (party.account.get_reducible(market, party.side) for party in (maker, taker))
         if lots > max_growth and lots - sum(reducible) > max_growth:
             return "open_interest_limit"
-        has_margin = self.can_fill(taker, maker.price, lots, match.taker_fee_ppm, match.order_margin)
-        return None if has_margin else "insufficient_margin"
+        return self.check_fill(taker, maker.price, lots, match.taker_fee_ppm, match.order_margin)
 
     def iterate_steps(self, match: Match, makers: Iterator[Order]) -> Iterator[tuple[Order, str | None]]:
         """Yields a resting order with the reason to cancel it, or None to fill it. The caller applies the step."""
         remaining_fill_count = self.limits["max_matches_per_order"]
-        work_limit, reviewed_ids = self.compute_work_limit(self.matching_pool, match.taker.account), set()
-        while match.taker.open_quantity and remaining_fill_count and match.step_count < self.max_steps:
-            if match.work >= work_limit or (maker := next(makers, None)) is None:
+        match.work_limit, reviewed_ids = self.compute_work_limit(self.matching_pool, match.taker.account), set()
+        while match.taker.get_fillable_lots() and remaining_fill_count and match.step_count < self.max_steps:
+            if match.work >= match.work_limit or (maker := next(makers, None)) is None:
                 return
             match.step_count += 1
             match.work += 1
@@ -138,28 +132,36 @@ class Matching(Book):
                 return
             if not reason and maker.account.id not in reviewed_ids:
                 reviewed_ids.add(maker.account.id)
-                match.work += len(self.list_reduce_only_orders(maker.account, maker.market))
+                match.work += self.count_reviewed_orders(maker.account, maker.market)
             yield maker, reason
 
-    def fill_order(self, match: Match, maker: Order) -> int:
-        """Returns the filled lots."""
+    def count_reviewed_orders(self, account: Account, market: Market) -> int:
+        return len(self.list_closing_orders(account, market))
+
+    def fill_order(self, match: Match, maker: Order) -> None:
         lots = get_fill_lots(maker, match.taker)
         fees = apply_rate(lots * maker.price, match.maker_fee_ppm), apply_rate(lots * maker.price, match.taker_fee_ppm)
-        maker.account.order_margin -= lots * maker.margin_per_lot
+        self.charge_loss_budget(maker, maker.price, lots, match.maker_fee_ppm)
+        self.charge_loss_budget(match.taker, maker.price, lots, match.taker_fee_ppm)
+        self.release_lots(maker)
         self.emit_fill(match.kind, maker, match.taker, lots, fees)
+        maker.closing_lots = max(0, maker.closing_lots - lots)
+        self.reserve_lots(maker)
         match.makers.append(maker.account)
         if maker.open_quantity == 0:
             self.remove_order(maker)
-        elif self.is_too_small(maker.price, maker.open_quantity):
+        elif not self.try_reduce_order(maker, maker.open_quantity):
             self.cancel_open_order(maker, "below_min_notional")
-        return lots
 
-    def match_order(self, match: Match) -> None:
-        for maker, reason in self.iterate_steps(match, _iterate_best_orders(match)):
+    def match_order(self, match: Match, can_rest: bool) -> None:
+        terms = match.taker.market, match.taker.side, match.price
+        for maker, reason in self.iterate_steps(match, iter(lambda: self.find_maker(*terms), None)):
             if reason:
                 self.cancel_open_order(maker, reason)
             else:
                 self.fill_order(match, maker)
+        if can_rest and match.taker.get_fillable_lots():
+            match.work += self.remove_skipped_orders(*terms, match.work_limit - match.work)
         self.charge_work(self.matching_pool, match.taker.account, match.work)
 
     def simulate_trade(self, order: Order) -> Match:
@@ -169,39 +171,27 @@ class Matching(Book):
         match = start_trade(_copy_order(order, accounts, market))
 
         def iterate_makers() -> Iterator[Order]:
-            for key in reversed(order.market.level_keys[1 - order.side]):
-                if key < -SIGNS[order.side] * match.price:
-                    return
-                for resting_order in order.market.levels[key].values():
-                    maker = _copy_order(resting_order, accounts, market)
-                    while maker.open_quantity:
-                        yield maker
+            for resting_order in self.iterate_makers(order.market, order.side, match.price):
+                maker = _copy_order(resting_order, accounts, market)
+                while maker.open_quantity:
+                    yield maker
 
         for maker, reason in self.iterate_steps(match, iterate_makers()):
             if not reason:
                 lots = get_fill_lots(maker, match.taker)
                 for party, fee_ppm in ((maker, match.maker_fee_ppm), (match.taker, match.taker_fee_ppm)):
+                    self.charge_loss_budget(party, maker.price, lots, fee_ppm)
                     self.apply_fill(party, maker.price, lots, apply_rate(lots * maker.price, fee_ppm))
             if reason or self.is_too_small(maker.price, maker.open_quantity):
                 maker.open_quantity = 0
         return match
 
     def review_parties(self, taker: Order, makers: list[Account]) -> None:
-        is_liquidated = taker.id == 0 and taker.account.has_unfinished_cancel_all and not self.is_version3
-        for account in [*makers, taker.account] if makers and not is_liquidated else makers:
-            kept_lots = 0
-            for order in self.list_reduce_only_orders(account, taker.market):
-                lots = min(order.open_quantity, max(0, account.get_reducible(order.market, order.side) - kept_lots))
-                if lots < order.open_quantity and self.is_too_small(order.price, lots):
-                    lots = 0
-                kept_lots += lots
-                if lots == 0:
-                    self.cancel_open_order(order, "reduce_only")
-                elif lots < order.open_quantity:
-                    self.events.append(
-                        (EVENT["OrderReduced"], *describe_order(order), order.open_quantity - lots, lots)
-                    )
-                order.open_quantity = lots
-            min_equity = (len(account.orders) * self.equity_per_order + 1) // 2
-            if account.orders and not self.valuator.has_equity(account, min_equity):
-                self.set_unfinished_cancel_all(account, True)
+        for account in [*makers, taker.account] if makers else makers:
+            self.review_account(account, taker.market)
+
+    def review_account(self, account: Account, market: Market) -> None:
+        self.review_closing_orders(account, market)
+        min_equity = (account.live_order_count * self.equity_per_order + 1) // 2
+        if account.live_order_count and not self.valuator.has_equity(account, min_equity):
+            self.mark_all_orders(account)

@@ -1,11 +1,12 @@
 """Oracle prices and funding."""
 
-from itertools import islice, takewhile
+from itertools import islice
 
 from ..codec import Record
 from ..events import MARKET_STATUS
 from ..valuation import PPM
-from .matching import Matching, compute_fill_loss
+from .loss_budget import compute_budgeted_loss, compute_fill_loss, is_budgeted
+from .matching import Matching
 from .state import ACTIVE, BUY, EVENT, MAX_PRICE, SELL, SIGNS, Market, clamp_value, divide_truncated, encode_amount
 
 MAX_FUNDING_INDEX = 2**61
@@ -37,9 +38,7 @@ class Prices(Matching):
                 return "invalid_price"
         for entry in prices:
             market = self.markets[entry["market"]]
-            market.reports.store_report(
-                signer, entry["price"], publish_time_ms, market.oracle, self.now_ms, self.is_version3
-            )
+            market.reports.store_report(signer, entry["price"], publish_time_ms, market.oracle, self.now_ms)
         self.next_price_update_ms = 0
         self.events.append((EVENT["OraclePricesAccepted"], action_index))
         return None
@@ -50,10 +49,14 @@ class Prices(Matching):
     def apply_oracle_prices(self) -> None:
         if self.now_ms < self.next_price_update_ms:
             return
-        changed_markets = [market for market in self.markets if self.apply_oracle_price(market)]
+        changed_markets = [
+            market for market in self.markets if not market.is_delisted and self.apply_oracle_price(market)
+        ]
         self.changed_markets.update(changed_markets)
         self.update_lot_values(changed_markets)
-        ends_ms = (market.reports.valid_until_ms for market in self.markets if not market.is_stale)
+        ends_ms = (
+            market.reports.valid_until_ms for market in self.markets if not (market.is_stale or market.is_delisted)
+        )
         self.next_price_update_ms = min(filter(None, ends_ms), default=2**64)
 
     def apply_oracle_price(self, market: Market) -> bool:
@@ -62,10 +65,8 @@ class Prices(Matching):
         reports = market.reports
         if reports.has_new_report:
             reports.has_new_report = False
-            market.set_oracle_price(reports.update_price(old_oracle, self.now_ms, self.is_version3))
-            if self.is_version3:
-                market.is_disputed = reports.end_version3_disputes(market.oracle, self.now_ms)
-            elif reports.valid_until_ms:
+            market.set_oracle_price(reports.update_price(old_oracle, self.now_ms))
+            if reports.valid_until_ms:
                 market.is_disputed = reports.update_disputes(old_oracle, market.oracle, self.now_ms)
         if reports.valid_until_ms:
             market.is_stale = self.now_ms > reports.valid_until_ms
@@ -81,21 +82,26 @@ class Prices(Matching):
 
     def find_impact_price(self, market: Market, max_order_id: int) -> int:
         side = BUY if market.is_crossed_by(SELL, market.oracle + 1) else SELL
-        keys = takewhile(lambda key: key > SIGNS[side] * market.oracle, reversed(market.level_keys[side]))
-        orders = (order for key in keys for order in market.levels[key].values() if order.id <= max_order_id)
+        makers = self.iterate_makers(market, 1 - side, market.oracle + SIGNS[side])
+        orders = (order for order in makers if order.id <= max_order_id)
         missing_notional = self.convert_micros(market.config["impact_notional_micros"])
         counted: dict[int, tuple[int, int]] = {}  # The lots and their loss, by account id.
+        key_losses: dict[int, int] = {}
         prices = set()
-        for order in islice(orders, None if self.is_version3 else MAX_SAMPLED_ORDER_COUNT):
+        for order in islice(orders, MAX_SAMPLED_ORDER_COUNT):
             lots = order.open_quantity
             total_lots, loss = counted.get(order.account.id, (0, 0))
             total_lots += lots
             loss += compute_fill_loss(order, order.price, lots, market.config["maker_fee_ppm"])
             exceeds_position = order.is_reduce_only and total_lots > order.account.get_reducible(market, side)
-            if not self.is_version3 and (
-                exceeds_position or self.check_fillable(order) or not self.can_bear_loss(order, total_lots, loss)
-            ):
+            if exceeds_position or self.check_fillable(order) or not self.can_bear_loss(order, total_lots, loss):
                 continue
+            if is_budgeted(order):
+                key_loss = key_losses.get(order.account.id, 0)
+                key_loss += compute_budgeted_loss(order, order.price, lots, market.config["maker_fee_ppm"], True)
+                if not self.has_loss_budget(order.account, key_loss):
+                    continue
+                key_losses[order.account.id] = key_loss
             counted[order.account.id] = total_lots, loss
             prices.add(order.price)
             missing_notional -= lots * order.price
@@ -104,11 +110,7 @@ class Prices(Matching):
         return market.oracle
 
     def sample_premium(self, market: Market, max_order_id: int) -> None:
-        if (
-            market.get_status() == MARKET_STATUS["disputed"]
-            and not self.is_version3
-            and market not in self.deferred_samples
-        ):
+        if market.get_status() == MARKET_STATUS["disputed"] and market not in self.deferred_samples:
             self.deferred_samples.add(market)
             return
         market.sample_count += 1
@@ -124,7 +126,11 @@ class Prices(Matching):
         count = len(self.markets)
         for turn in range(self.previous_ms * count // 1000, self.now_ms * count // 1000)[:count]:
             market = self.markets[turn % count]
-            if market.is_stale and market.open_interest and market.mark == market.oracle:
+            is_settled = market.mark == market.oracle and (market.is_stale or not market.is_disputed)
+            if 0 < market.delisting_time_ms <= self.now_ms and is_settled:
+                market.is_delisted = True
+                self.changed_markets.add(market)
+            if market.get_status() == MARKET_STATUS["stale"] and market.open_interest and market.mark == market.oracle:
                 market.stale_seconds = min(market.stale_seconds + 1, self.config["max_stale_seconds"])
                 self.update_lot_values([market])
             self.sample_premium(market, max_order_id)

@@ -52,11 +52,19 @@ class Order:
     is_post_only: bool = False
     is_reduce_only: int = 0
     good_till_ms: int = 0
+    is_from_trade_key: bool = False
     margin_per_lot: int = 0
-    is_covered: bool = False  # By an unfinished cancel_all_in_market.
-    ordered_nonce: int = 0  # Of the request that placed it.
-    is_signed_by_owner: bool = False
-    has_paid_cancel: bool = False
+    closing_lots: int = 0
+    bracket_number: int = 0  # Common to an entry and its exits.
+    cancel_scope: int | None = None  # Of the widest bulk cancel that has cancelled it. None while it is live.
+
+    def get_margin(self) -> int:
+        return (self.open_quantity - self.closing_lots) * self.margin_per_lot
+
+    def get_fillable_lots(self) -> int:
+        if self.is_reduce_only:
+            return min(self.open_quantity, self.account.get_reducible(self.market, self.side))
+        return self.open_quantity
 
     def get_effective_price(self) -> int:
         market = self.market
@@ -68,14 +76,18 @@ class Order:
 @dataclass(slots=True, eq=False)
 class Account(Portfolio):
     orders: dict[int, Order] = field(default_factory=dict)  # By client_order_id.
+    trigger_ids: dict[int, int] = field(default_factory=dict)  # Ascending, by client_order_id.
     sequence: int = 0
     order_margin: int = 0
     used_points: int = 0
     allowance_period: int = 0
-    recorded_cancel_count: int = 0
+    overdraft_points: int = 0
+    live_order_count: int = 0
     trade_keys: frozenset[bytes] = frozenset()
+    loss_limit_ppm: int = 100_000
+    key_loss: int = 0
+    key_loss_time_ms: int = 0
     cancel_all_deadline_ms: int = 0
-    has_unfinished_cancel_all: bool = False
     last_fill_height: int = 0
     previous_fill_height: int = 0
     pass_index: int = -1  # In the order of first fills.
@@ -100,6 +112,9 @@ class Market:
     band_width: int = 0
     mark_remainder: int = 0
     is_disputed: bool = False
+    is_halted: bool = False
+    is_delisted: bool = False
+    delisting_time_ms: int = 0
     stale_seconds: int = 0
     reported_status: int = 0
     last_active_ms: int = 0  # While reported_status is not active.
@@ -139,7 +154,14 @@ class Market:
         initials = initial + self.get_lot_lag(1), initial + self.get_lot_lag(-1)
         return LotValues(self.mark, self.funding_index, self.get_lot_maintenance(), *initials)
 
+    def check_restrictions(self, is_reduce_only: int) -> str | None:
+        if self.is_delisted or (self.delisting_time_ms and not is_reduce_only):
+            return "market_delisted"
+        return "market_halted" if self.is_halted else None
+
     def get_status(self) -> int:
+        if self.is_delisted or self.is_halted:
+            return MARKET_STATUS["delisted" if self.is_delisted else "halted"]
         if self.is_stale:
             return MARKET_STATUS["stale"]
         if self.mark != self.oracle and abs(self.oracle - self.mark) > self.get_tolerance():
@@ -164,18 +186,15 @@ class State:
         }
         self.equity_per_order = self.resource_prices["equity_per_order"]
         self.min_notional = self.resource_prices["min_notional"]
-        is_stale = bool(config["oracle_keys"]) and not config["is_initial_price_tradable"]
-        majority, max_age_ms = len(config["oracle_keys"]) // 2 + 1, config["max_oracle_age_ms"]
-        self.markets = [
-            Market(index, market, is_stale, Reports(majority, max_age_ms, market["maintenance_margin_ppm"]))
-            for index, market in enumerate(config["markets"])
-        ]
+        bridge = config["bridge"] or {"keys": [config["bridge_key"]], "threshold": 1}
+        self.bridge_keys: list[bytes] = bridge["keys"]
+        self.bridge_threshold: int = bridge["threshold"]
+        self.markets = [self.make_market(index, market) for index, market in enumerate(config["markets"])]
         lot_values = [market.get_lot_values() for market in self.markets]
         self.valuator: Valuator[Account] = Valuator(lot_values, self.resource_prices["min_position_margin"])
         self.accounts: dict[bytes, Account] = {}  # By owner key.
         self.visit_costs: list[int] = []  # By Account.pass_index: the units that a pass spends on the account.
         self.height = 0
-        self.is_version3 = False  # Of this block.
         self.now_ms = 0
         self.previous_ms = 0
         self.events: list[Event] = []
@@ -183,6 +202,12 @@ class State:
         self.position_count = 0
         self.insurance_fund: int = config["initial_insurance_fund"]
         self.funding_balance = 0
+
+    def make_market(self, index: int, config: Record) -> Market:
+        oracle_keys, max_age_ms = self.config["oracle_keys"], self.config["max_oracle_age_ms"]
+        rates_ppm = config["maintenance_margin_ppm"], config["oracle_tolerance_ppm"]
+        is_stale = bool(oracle_keys) and not self.config["is_initial_price_tradable"]
+        return Market(index, config, is_stale, Reports(len(oracle_keys) // 2 + 1, max_age_ms, *rates_ppm))
 
     def convert_micros(self, micros: int) -> int:
         return min(apply_rate(10 ** self.config["collateral_decimals"], micros), MAX_AMOUNT)

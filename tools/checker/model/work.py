@@ -24,6 +24,7 @@ class Work(Allowances):
         super().__init__(config)
         self.max_steps = 16 * self.limits["max_matches_per_order"]
         self.request_work = self.max_request_work = min(self.max_steps, MAX_REQUEST_WORK)
+        self.is_cancel_only = False  # Of the current request.
         self.fill_work_pools()
 
     def fill_work_pools(self) -> None:
@@ -31,12 +32,13 @@ class Work(Allowances):
         self.cancel_pool = WorkPool(REQUESTS_PER_POOL * self.max_request_work)
 
     def compute_work_limit(self, pool: WorkPool, account: Account) -> int:
-        if self.is_version3:
-            return 2**32
-        if pool.remaining_work >= self.request_work:
-            return FREE_WORK + self.request_work
+        request_work = self.request_work
+        if pool is self.cancel_pool and not self.is_cancel_only:
+            request_work = max(0, request_work - self.max_request_work // 2)
+        if pool.remaining_work >= request_work:
+            return FREE_WORK + request_work
         share = self.count_available_actions(account) // ACTIONS_PER_SHARE_UNIT - pool.used_shares[account.id]
-        return FREE_WORK + min(self.request_work, pool.remaining_work + max(0, share))
+        return FREE_WORK + min(request_work, pool.remaining_work + max(0, share))
 
     def charge_work(self, pool: WorkPool, account: Account, work: int) -> None:
         if (paid_work := work - FREE_WORK) > 0:

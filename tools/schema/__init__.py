@@ -1,0 +1,1 @@
+"""Generates the clients' decoders and the tables of docs/encoding.md from docs/schema.json."""
