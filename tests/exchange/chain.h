@@ -4,7 +4,6 @@
 #include <ostream>
 
 #include "exchange/exchange.h"
-#include "execution/index_pipeline.h"
 #include "migration/import.h"
 #include "state/state_hasher.h"
 
@@ -17,7 +16,8 @@ struct TestBlock {
   std::vector<RequestBody> system_requests;  // Before the oracle prices change.
   std::vector<RequestBody> maker_requests;   // Between the oracle prices and the liquidations.
   bool is_request_log_congested = false;
-  UnixTimeMs barrier_lifetime_ms = 2'000;
+  UnixTimeMs session_lifetime_ms = 2'000;
+  std::optional<UpdateExchange> update;  // For the next block. An invalid one is ignored.
 };
 
 [[nodiscard]] PublicKey make_key(std::uint64_t number);
@@ -25,15 +25,13 @@ inline constexpr Amount kDollar = 1'000'000;
 inline const PublicKey kBridgeKey = make_key(1ULL << 40U);
 inline const std::vector<PublicKey> kOracleKeys{make_key(1ULL << 41U), make_key(1ULL << 42U), make_key(1ULL << 43U)};
 
-// An exchange with its store and state hasher. With FURROW_EXCHANGE_VERSION3 in the environment it runs rules version
-// 3, which shows the tests that depend on a fix of version 4.
+// An exchange with its store and state hasher.
 class Chain {
  public:
-  // With a `pipeline_runner`, requests execute in steps of the index pipeline.
-  Chain(const ExchangeConfig& config, std::uint64_t hash_seed, std::shared_ptr<TaskRunner> pipeline_runner = nullptr)
-      : config_{config}, exchange_{config, store_, hash_seed}, pipeline_runner_{std::move(pipeline_runner)} {}
+  Chain(const ExchangeConfig& config, std::uint64_t hash_seed)
+      : config_{config}, exchange_{config, store_, hash_seed} {}
 
-  // Executes `block` in a new shadow layer.
+  // Executes `block` in a new shadow layer. Omits MarketStreamAdvanced, which RandomProofTest checks.
   std::vector<Event> execute_block(const TestBlock& block);
   // Commits `records` as the first state.
   void import_records(const migration::StateRecords& records);
@@ -51,14 +49,10 @@ class Chain {
 
  private:
   void execute_requests(const std::vector<RequestBody>& bodies, std::vector<Event>& events);
-  void execute_pipelined(std::span<const ResolvedRequest> requests, std::vector<Event>& events);
 
   ExchangeConfig config_;
   state::Store store_;
   Exchange exchange_;
-  execution::IndexPipeline pipeline_{exchange_.get_indexes()};
-  std::shared_ptr<TaskRunner> pipeline_runner_;
-  std::size_t step_count_ = 0;
   state::StateHasher hasher_;
   Hash state_hash_;
 };

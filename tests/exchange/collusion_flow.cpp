@@ -132,7 +132,9 @@ std::vector<TestBlock> CollusionFlow::generate_initial_blocks() {
   TestBlock deposits = start_block();
   for (std::uint32_t account = 0; account < kAccountCount; ++account)
     deposits.requests.push_back(draw_deposit(account));
-  deposits.requests.push_back(make_request(kTradeKeyOwner, {AddTradeKey{make_key(kTradeKeyNumber)}}));
+  // Solvency must not depend on the loss budget.
+  deposits.requests.push_back(
+      make_request(kTradeKeyOwner, {AddTradeKey{make_key(kTradeKeyNumber)}, SetTradeKeyLossLimit{kNoLossLimitPpm}}));
   TestBlock trades = start_block();
   for (std::uint32_t maker = kMemberCount; maker < kAccountCount; ++maker) {
     for (MarketId id; id.value < kMarketCount; ++id.value) {
@@ -177,11 +179,58 @@ void CollusionFlow::add_outside_quotes(TestBlock& block) {
        PlaceOrder{market, Side::sell, offset_price(price, spread_ppm), quantity, {++last_id_}}}));
 }
 
+void CollusionFlow::add_outside_stop_loss(const EventLedger& ledger, TestBlock& block) {
+  const std::uint32_t account = draw_outsider();
+  const MarketId market = draw_market();
+  const bool is_long = ledger.get_position({account}, market) > 0;
+  const Price price = offset_price(ledger.get_mark(market), (is_long ? -1 : 1) * draw_element({2'000, 40'000}));
+  block.requests.push_back(make_request(
+      account,
+      {PlaceTriggerOrder{market, is_long ? Side::sell : Side::buy, TriggerKind::stop_loss, price, {++last_id_}}}));
+}
+
+// A trigger order reserves no margin, and so can outlast a withdrawal. The partner's quote waits for it.
+void CollusionFlow::add_group_triggers(const EventLedger& ledger, std::uint32_t member, std::uint32_t partner,
+                                       TestBlock& block) {
+  const MarketId market = draw_market();
+  const Side side = draw_element({Side::buy, Side::sell});
+  const std::int64_t sign = side == Side::buy ? 1 : -1;
+  const std::int64_t mark = ledger.get_mark(market);
+  const Price quote_price = offset_price(mark, sign * draw_element({0, 20'000, 49'990, 99'000}));
+  const std::int64_t offset_ppm = sign * draw_element({100, 3'000, 60'000});
+  std::vector<Action> actions;
+  for (Quantity quantity = kMaxSeriesQuantity; quantity >= kMinSeriesQuantity; quantity.value /= 4) {
+    const bool is_stop_loss = draw_flag(0.5);
+    if (draw_flag(0.3)) {
+      const ExitOrder stop_loss{TriggerKind::stop_loss, offset_price(mark, -offset_ppm), {++last_id_}, {}, 999'999};
+      const ExitOrder take_profit{TriggerKind::take_profit, offset_price(mark, offset_ppm), {++last_id_}, quote_price};
+      actions.emplace_back(
+          PlaceBracketOrder{market, side, {}, quote_price, quantity, {++last_id_}, 0, {stop_loss, take_profit}});
+    } else {
+      actions.emplace_back(PlaceTriggerOrder{market,
+                                             side,
+                                             is_stop_loss ? TriggerKind::stop_loss : TriggerKind::take_profit,
+                                             offset_price(mark, is_stop_loss ? offset_ppm : -offset_ppm),
+                                             {++last_id_},
+                                             quantity,
+                                             {},
+                                             999'999,
+                                             draw_flag(0.3)});
+    }
+  }
+  block.requests.push_back(
+      make_request(partner, make_order_series({market, get_opposite_side(side), quote_price, kMaxSeriesQuantity})));
+  block.requests.push_back(make_request(member, actions));
+  if (draw_flag(0.5)) block.requests.push_back(make_request(member, make_debit_series(Withdraw{})));
+}
+
 TestBlock CollusionFlow::generate_block(const EventLedger& ledger) {
   move_prices(ledger);
   TestBlock block = is_gap_unconfirmed() ? start_block(250) : start_block();
   // Without quotes at the price that an outage hides, hardly any liquidation after it would reach the book.
   if ((conditions_.has_outside_trades || conditions_.has_oracle_outages) && draw_flag(0.3)) add_outside_quotes(block);
+  if (conditions_.has_trigger_orders && conditions_.has_outside_trades && draw_flag(0.3))
+    add_outside_stop_loss(ledger, block);
   for (AccountId id; id.value < kAccountCount; ++id.value) {
     if (ledger.get_equity(id) < 100 * kDollar && draw_flag(0.3)) block.requests.push_back(draw_deposit(id.value));
   }
@@ -209,6 +258,7 @@ void CollusionFlow::add_group_step(const EventLedger& ledger, TestBlock& block) 
   const std::uint32_t member = draw_member();
   const std::uint32_t partner = (member + draw_integer(1, kMemberCount - 1)) % kMemberCount;
   if (conditions_.has_hedges && draw_flag(0.8)) return add_hedge(ledger, member, partner, block);
+  if (conditions_.has_trigger_orders && draw_flag(0.4)) return add_group_triggers(ledger, member, partner, block);
   PlaceOrder order{draw_market(), draw_element({Side::buy, Side::sell})};
   const SignedQuantity position = ledger.get_position({member}, order.market);
   if (position != 0 && draw_flag(0.6)) {

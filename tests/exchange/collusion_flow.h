@@ -25,7 +25,8 @@ struct MarketConditions {
   // other positions are older and leveraged, and there is no funding.
   bool has_staggered_gap = false;
   OracleFault oracle_fault = OracleFault::none;  // In a staggered gap.
-  bool has_hedges = false;  // Market 1 has the price of market 0, and the group trades one against the other.
+  bool has_hedges = false;          // Market 1 has the price of market 0, and the group trades one against the other.
+  bool has_trigger_orders = false;  // Of the group, and stop-losses of the other accounts.
 
   [[nodiscard]] bool has_constant_prices() const {
     return !has_price_drift && !has_price_gaps && !has_oracle_outages && !has_single_gap();
@@ -73,6 +74,8 @@ class CollusionFlow : public SeededRandom {
   void add_trade(std::uint32_t maker, std::uint32_t taker, PlaceOrder order, TestBlock& block);
   void add_hedge(const EventLedger& ledger, std::uint32_t maker, std::uint32_t taker, TestBlock& block);
   void add_group_step(const EventLedger& ledger, TestBlock& block);
+  void add_group_triggers(const EventLedger& ledger, std::uint32_t member, std::uint32_t partner, TestBlock& block);
+  void add_outside_stop_loss(const EventLedger& ledger, TestBlock& block);
   void add_outside_quotes(TestBlock& block);
   void move_prices(const EventLedger& ledger);
   [[nodiscard]] TestBlock start_block() { return start_block(draw_element({10U, 250U, 500U, 1'000U, 1'000U, 1'000U})); }

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "exchange_fixture.h"
 
 namespace furrow::exchange {
@@ -187,7 +185,7 @@ TEST_F(DisputeTest, EachMoveOfHalfTheMarginGivesAFaultyOracleOneMoreDispute) {
   }
 }
 
-// Expected failure: the faulty oracle moves the median between the honest reports, and each move refunds its dispute.
+// The faulty oracle moves the median between the honest reports.
 TEST_F(DisputeTest, MovesThatAFaultyOracleCausesPayForNoDispute) {
   for (const std::uint32_t high_price : {102'700U, 103'000U, 104'000U}) {
     start_market();
@@ -195,11 +193,10 @@ TEST_F(DisputeTest, MovesThatAFaultyOracleCausesPayForNoDispute) {
                                                           {1, kMarkPrice, high_price - 300},
                                                           {high_price, kMarkPrice, high_price},
                                                           {kMaxPrice.value, kMarkPrice, high_price}});
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(disputed_ms, 6'000), "disputed_ms");
+    EXPECT_LE(disputed_ms, 6'000);
   }
 }
 
-// Expected failure, for the same reason.
 TEST_F(DisputeTest, SwingsOfOneHonestReportPayForNoDisputeOfAFaultyOracle) {
   start_market();
   const UnixTimeMs disputed_ms = measure_disputed_time({{kMarkPrice, kMarkPrice, 102'700},
@@ -207,10 +204,9 @@ TEST_F(DisputeTest, SwingsOfOneHonestReportPayForNoDisputeOfAFaultyOracle) {
                                                         {102'700, kMarkPrice, 102'700},
                                                         {kMaxPrice.value, kMarkPrice, 102'700},
                                                         {kMarkPrice, kMarkPrice, 101'200}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(disputed_ms, 6'000), "disputed_ms");
+  EXPECT_LE(disputed_ms, 6'000);
 }
 
-// Expected failure, for the same reason.
 TEST_F(DisputeTest, MovesThatTwoOfFiveOraclesCausePayForNoDispute) {
   config_.oracle_keys.insert(config_.oracle_keys.end(), {make_key(1ULL << 44U), make_key(1ULL << 45U)});
   start_market();
@@ -218,7 +214,7 @@ TEST_F(DisputeTest, MovesThatTwoOfFiveOraclesCausePayForNoDispute) {
       {kMarkPrice, kMarkPrice}, {1, kMarkPrice}, {102'700, 102'700}, {kMaxPrice.value, 102'700}};
   for (std::vector<std::uint32_t>& prices : cycle) prices.insert(prices.end(), {kMarkPrice, kMarkPrice, 102'700});
   const UnixTimeMs disputed_ms = measure_disputed_time(cycle);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(disputed_ms, 2 * 6'000), "disputed_ms");
+  EXPECT_LE(disputed_ms, 2 * 6'000);
 }
 
 TEST_F(DisputeTest, FrozenOracleDeniesNoRefundForAConfirmedMove) {
@@ -299,6 +295,22 @@ TEST_F(DisputeTest, OneOracleThatMovesTheMedianTowardsTheReportDoesNotEndItsDisp
   block_.time_ms += 4'000;
   for (const std::uint32_t price : {98'100U, 98'100U, kMarkPrice})
     EXPECT_EQ(publish_prices({93'500, price}), MarketStatus::disputed);
+}
+
+TEST_F(DisputeTest, SilentOracleKeepsNoDisputeOfANearReportOpen) {
+  start_market();
+  publish_prices({kGapPrice});
+  ASSERT_EQ(publish_prices({kGapPrice, 82'500}), MarketStatus::disputed);
+  block_.time_ms += 20'000;
+  EXPECT_EQ(publish_prices({kGapPrice, 82'500}), MarketStatus::active);
+}
+
+TEST_F(DisputeTest, OutlierDoesNotStopReportsThatAreFourPercentApartFromMovingThePrice) {
+  start_market();
+  for (std::uint32_t price = kMarkPrice; price < 120'000; price += 500) {
+    ASSERT_NE(publish_prices({1, price, price + 4'000}), MarketStatus::stale);
+    ASSERT_EQ(get_market().oracle_price.value, price);
+  }
 }
 
 TEST_F(DisputeTest, ReportWithinMaintenanceMarginPausesNothing) {

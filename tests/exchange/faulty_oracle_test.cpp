@@ -27,7 +27,7 @@ class FaultyOracleTest : public DefaultRulesTest {
     reports_[index] = {price, publish_time_ms};
   }
 
-  // Checks that a new price is the median, and within 2% of a majority.
+  // Checks that the price is between the honest reports, and that a new one is the median of three.
   MarketInfo execute_with_false_reports() {
     for (std::uint64_t count = random_->draw_flag(report_probability_) ? random_->draw_integer(1, 3) : 0; count > 0;
          --count) {
@@ -41,8 +41,9 @@ class FaultyOracleTest : public DefaultRulesTest {
     const MarketInfo market = get_market();
     std::array prices{reports_[0].first, reports_[1].first, reports_[2].first};
     std::ranges::sort(prices);
-    const bool is_agreed = std::min(prices[1] - prices[0], prices[2] - prices[1]) <= (prices[1] + 49) / 50;
-    EXPECT_TRUE(market.oracle_price == old_price || (market.oracle_price.value == prices[1] && is_agreed));
+    const auto [min_price, max_price] = std::minmax(reports_[0].first, reports_[1].first);
+    EXPECT_TRUE(min_price <= market.oracle_price.value && market.oracle_price.value <= max_price);
+    EXPECT_TRUE(market.oracle_price == old_price || market.oracle_price.value == prices[1]);
     return market;
   }
 

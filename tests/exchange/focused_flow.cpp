@@ -1,7 +1,5 @@
 #include "focused_flow.h"
 
-#include "exchange_api/session_nonce.h"
-
 namespace furrow::exchange {
 namespace {
 
@@ -14,7 +12,9 @@ Price offset_price(std::int64_t price, int offset_permille) {
 }  // namespace
 
 FocusedFlow::FocusedFlow(std::uint64_t seed, FlowFocus focus)
-    : SeededRandom{seed}, focus_{focus}, account_count_{focus == FlowFocus::work_limits ? 8U : 2U} {
+    : SeededRandom{seed},
+      focus_{focus},
+      account_count_{focus == FlowFocus::work_limits || focus == FlowFocus::closes ? 8U : 2U} {
   config_.is_initial_price_tradable = true;
   config_.allows_deposit_without_id = true;
   config_.funding_interval_ms = 20'000;
@@ -25,15 +25,24 @@ FocusedFlow::FocusedFlow(std::uint64_t seed, FlowFocus focus)
   limits.max_liquidation_steps_per_second = draw_element({5U, 32'768U});
   if (focus == FlowFocus::sessions) {
     limits.max_orders = draw_element({4U, 24U, 1'000U});
+    limits.max_sessions = draw_element({4U, 24U, 1'000U});
     limits.max_actions_per_second = draw_element({25U, 500'000U});
     if (limits.max_orders == 1'000) config_.resource_prices.equity_per_order_micros = 0;
     config_.resource_prices.collateral_per_action_rate_micros = draw_element({0U, 500'000U});
   }
   if (focus == FlowFocus::work_limits) limits.max_actions_per_second = draw_element({200U, 500'000U});
-  if (focus == FlowFocus::late_cancels) {
+  if (focus == FlowFocus::bulk_cancels) {
     limits.max_bulk_cancels_per_second = draw_element({7U, 60U, 1'000U});
     limits.max_actions_per_second = draw_element({60U, 500'000U});
     limits.max_orders_per_account = 200;
+    limits.max_orders = draw_element({150U, 1'000U});
+  }
+  if (focus == FlowFocus::closes) {
+    limits.max_matches_per_order = 5;
+    limits.max_orders_per_account = draw_element({3U, 100U});
+    config_.resource_prices = {0, draw_element({0U, 500'000U}), 1'000'000, 0, draw_element({0U, 15'000'000U})};
+    config_.markets[0].maker_fee_ppm = draw_element({-400, 100});
+    config_.markets[0].impact_notional_micros = 30 * kDollar;
   }
   if (focus == FlowFocus::hedges && draw_flag(0.7)) {
     prices_ = {19, 29};
@@ -84,35 +93,32 @@ Action FocusedFlow::draw_session_action() {
 void FocusedFlow::add_session_request() {
   RequestBody request{.signer = draw_owner_key(), .expiry_ms = block_.time_ms + draw_integer(0, 5'000)};
   if (draw_flag(0.4)) request.owner = std::exchange(request.signer, make_key(kFirstTradeKey + draw_integer(0, 1)));
-  std::uint64_t session_id = draw_flag(0.7) ? 0 : 16 * draw_integer(0, 11);  // Some are equal modulo 64.
-  if (request.owner && draw_flag(0.6)) session_id = 1;                       // It has no barrier of the owner key.
-  const std::uint64_t request_number = (4 * block_.height.value) + draw_integer(0, session_id == 1 ? 400 : 12);
-  request.nonce =
-      make_session_nonce((session_id << 32U) + request_number, draw_flag(0.8) ? kOrderedSessionTag : kSessionTag);
-  for (std::uint64_t count = draw_integer(1, 3); count > 0; --count) request.actions.push_back(draw_session_action());
+  request.nonce = draw_flag(0.7) ? 0 : draw_integer(1, 11);
+  for (std::uint64_t count = draw_integer(0, 3); count > 0; --count) request.actions.push_back(draw_session_action());
   for (int count = draw_flag(0.02) ? 20 : 0; count > 0; --count)
     request.actions.emplace_back(make_order({0}, Side::buy, -95, 1));
-  if (draw_flag(0.005)) request.actions.assign(40, Withdraw{kDollar});  // Reaches the limit of a debit.
+  if (draw_flag(0.005)) request.actions.assign(40, Withdraw{kDollar});               // Reaches the limit of a debit.
+  if (draw_flag(0.05)) request.actions.assign(draw_integer(10, 70), CancelOrder{});  // Reaches that of the overdraft.
+  const std::uint64_t number = (4 * block_.height.value) + draw_integer(0, 12);
+  const Sequence sequence{number, draw_flag(0.5) ? 0 : number - std::min(number, draw_integer(0, 20))};
+  if (draw_flag(0.9))
+    request.actions.insert(draw_flag(0.01) ? request.actions.begin() : request.actions.end(), sequence);
   block_.requests.push_back(std::move(request));
 }
 
-void FocusedFlow::add_late_cancel_request() {
+void FocusedFlow::add_bulk_cancel_request() {
   RequestBody request{.signer = draw_owner_key()};
-  const PublicKey trade_key = make_key(kFirstTradeKey + (draw_flag(0.1) ? 1 : 0));
-  if (draw_flag(0.1)) block_.requests.push_back({.signer = request.signer, .actions = {AddTradeKey{trade_key}}});
-  if (draw_flag(request.signer == make_key(0) ? 0.1 : 0.9)) request.owner = std::exchange(request.signer, trade_key);
-  const std::uint64_t counter = (draw_flag(0.1) ? 1ULL << 32U : 0) + 1'000 + block_.height.value;
   const Side side = draw_element({Side::buy, Side::sell});
-  if (draw_flag(0.4)) {
-    request.nonce = make_session_nonce(counter - draw_element({2U, 5U, 20U, 1'000U}), kOrderedSessionTag);
-    request.actions = {draw_element<Action>({CancelAll{}, CancelAllInMarket{draw_market()}})};
-    block_.requests.insert(block_.requests.end(), draw_flag(0.05) ? 70 : 1, request);
-    return;
+  if (draw_flag(0.25)) {
+    request.actions = {draw_element<Action>({CancelAll{}, CancelAllInMarket{draw_market()}, CancelAllInMarket{{1}},
+                                             ScheduleCancelAll{block_.time_ms + 1}})};
+    if (draw_flag(0.5)) return block_.requests.push_back(std::move(request));
   }
-  request.nonce = make_session_nonce(counter, kOrderedSessionTag);
   const auto draw_id = [&] { return ClientOrderId{draw_integer(0, 999)}; };
   for (std::uint64_t count = draw_integer(0, 40); count > 0; --count) {
-    PlaceOrder order = make_order(draw_market(), side, -5, 1);
+    PlaceOrder order = make_order(draw_element<MarketId>({{0}, {1}}), side, draw_flag(0.02) ? 5 : -5, 1);
+    order.time_in_force = draw_element({TimeInForce::good_till_cancel, TimeInForce::post_only});
+    order.is_reduce_only = draw_flag(0.1);
     order.client_order_id = draw_id();
     if (draw_flag(0.05)) order.good_till_ms = block_.time_ms + 1'000;
     request.actions.emplace_back(order);
@@ -120,6 +126,22 @@ void FocusedFlow::add_late_cancel_request() {
   request.actions.emplace_back(CancelOrder{draw_id()});
   request.actions.emplace_back(ReplaceOrder{draw_id(), offset_price(prices_[0], 0), {2}});
   if (draw_flag(0.3)) request.actions.emplace_back(make_order(draw_market(), side, 5, 3));
+  block_.requests.push_back(std::move(request));
+}
+
+void FocusedFlow::add_closing_request() {
+  PlaceOrder order =
+      make_order(draw_market(), draw_element({Side::buy, Side::sell}), draw_element({-30, -10, -2, 0, 2, 20}),
+                 100 * draw_element({1U, 1U, 2U, 2U, 3U, 5U, 9U}));
+  order.client_order_id = {draw_integer(0, 9)};
+  order.time_in_force = draw_flag(0.5) ? TimeInForce::good_till_cancel : static_cast<TimeInForce>(draw_integer(1, 3));
+  order.is_reduce_only = draw_flag(0.3);
+  RequestBody request{.signer = draw_owner_key(), .actions = {order}};
+  if (draw_flag(0.2)) request.actions = {ReplaceOrder{order.client_order_id, order.price, order.quantity}};
+  if (draw_flag(0.05)) request.actions = {CancelAll{}, AddTradeKey{make_key(kFirstTradeKey)}};
+  if (draw_flag(0.02)) request.actions.assign(10, Withdraw{kDollar});
+  if (draw_flag(0.02)) request.actions = {SetTradeKeyLossLimit{draw_element({0U, 20'000U, 100'000U, kNoLossLimitPpm})}};
+  if (draw_flag(0.5)) request.owner = std::exchange(request.signer, make_key(kFirstTradeKey));
   block_.requests.push_back(std::move(request));
 }
 
@@ -136,24 +158,6 @@ void FocusedFlow::add_work_request() {
   PlaceOrder taker = make_order(market, get_opposite_side(side), 2, draw_element({2U, 100U}));
   taker.time_in_force = static_cast<TimeInForce>(draw_integer(0, 3));
   request.actions.push_back(draw_element<Action>({taker, taker, CancelAll{}, CancelAllInMarket{market}}));
-  block_.requests.push_back(std::move(request));
-}
-
-// An account records cancels, and then buys and sells at a loss against a funded account.
-void FocusedFlow::add_losing_trades() {
-  const PublicKey maker_key = make_key(account_count_);
-  add_deposit(maker_key, 1'000);
-  RequestBody request{.signer = draw_owner_key(), .expiry_ms = block_.time_ms + 1'000};
-  for (std::uint64_t count = draw_integer(0, 16); count > 0; --count)
-    request.actions.emplace_back(CancelOrder{{++order_count_}});
-  const std::uint64_t lots = draw_integer(1, 1'500);
-  for (const Side side : {Side::buy, Side::sell}) {
-    PlaceOrder quote = make_order({0}, get_opposite_side(side), -89, lots);
-    quote.good_till_ms = block_.time_ms + 1;
-    block_.requests.push_back({.signer = maker_key, .actions = {quote}});
-    request.actions.emplace_back(
-        PlaceOrder{{0}, side, quote.price, {lots}, {}, TimeInForce::immediate_or_cancel, side == Side::sell});
-  }
   block_.requests.push_back(std::move(request));
 }
 
@@ -186,18 +190,22 @@ TestBlock FocusedFlow::generate_block(OrderId /*last_order_id*/) {
   // Any one block can be discarded.
   if (block_.height.value < 4 || draw_flag(0.1)) {
     for (std::uint64_t index = 0; index < account_count_; ++index)
-      add_deposit(make_key(index), focus_ == FlowFocus::sessions ? 4 : 1'000'000);
+      add_deposit(make_key(index), focus_ == FlowFocus::sessions || focus_ == FlowFocus::closes ? 4 : 1'000'000);
   }
   switch (focus_) {
     case FlowFocus::sessions:
       for (std::uint64_t count = draw_integer(0, 16); count > 0; --count) add_session_request();
-      if (draw_flag(0.1)) add_losing_trades();
       break;
     case FlowFocus::work_limits:
       for (std::uint64_t count = draw_flag(0.04) ? 30 : 1; count > 0; --count) add_work_request();
       break;
-    case FlowFocus::late_cancels:
-      for (std::uint64_t count = draw_integer(0, 4); count > 0; --count) add_late_cancel_request();
+    case FlowFocus::bulk_cancels:
+      for (std::uint64_t count = draw_integer(0, 4); count > 0; --count) add_bulk_cancel_request();
+      break;
+    case FlowFocus::closes:
+      if (draw_flag(0.2)) prices_[0] = offset_price(prices_[0], draw_element({-30, -5, 5, 30})).value;
+      for (const PublicKey& key : config_.oracle_keys) add_report(key, 0);
+      for (std::uint64_t count = draw_integer(0, 20); count > 0; --count) add_closing_request();
       break;
     case FlowFocus::hedges:
       if (draw_flag(0.1)) move_prices_by_gap();

@@ -6,11 +6,12 @@
 namespace furrow::exchange {
 
 enum class FlowFocus : std::uint8_t {
-  sessions,      // Reordered requests of several keys, full record tables and cancel capital.
+  sessions,      // Reordered requests of several keys, a full session table and overdrafts.
   work_limits,   // Exhausted pools, reduce-only makers and marked orders.
   hedges,        // Accounts that await a gain between the steps of a gap.
   disputes,      // Oracle reports around each threshold, cooldowns and move credits.
-  late_cancels,  // Scans of large scopes, and cancels that join them.
+  bulk_cancels,  // Overlapping watermarks, and new orders at each limit while cancelled ones await removal.
+  closes,        // Orders near the size of a position without free margin, and trade keys at their loss budget.
 };
 
 // Seeded blocks for one group of rules whose preconditions RandomFlow rarely meets. It has the same interface.
@@ -31,9 +32,9 @@ class FocusedFlow : public SeededRandom {
   void add_deposit(const PublicKey& key, Amount dollars);
   void add_report(const PublicKey& oracle_key, int offset_permille);
   void add_session_request();
-  void add_late_cancel_request();
-  void add_losing_trades();
+  void add_bulk_cancel_request();
   void add_work_request();
+  void add_closing_request();
   void add_hedge();
   void move_prices_by_gap();
 

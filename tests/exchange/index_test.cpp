@@ -3,8 +3,12 @@
 #include <map>
 #include <random>
 
+#include "exchange/account_order_index.h"
+#include "exchange/expiry_queue.h"
 #include "exchange/forest.h"
 #include "exchange/hash_index.h"
+#include "exchange/rank_sets.h"
+#include "exchange_fixture.h"
 
 namespace furrow::exchange {
 namespace {
@@ -149,14 +153,106 @@ TEST(ForestCapacityTest, NodeTableHoldsMaxEntryCountAfterErasuresThatAvoidMerges
   }
 }
 
-// The expiry index has a ring of 2^18 elements, which the reference model's flows are too short to fill.
+using OrderIndexTest = ExchangeTest;
+
+TEST_F(OrderIndexTest, PagesMergeRecentAndSortedOrdersByClientOrderId) {
+  constexpr std::uint64_t kOrderCount = AccountOrderIndex::kMaxRecentCount + 2'000;
+  start_chain({1'000'000'000});
+  for (std::uint64_t index = 0; index < kOrderCount; ++index)
+    add_request(0, {make_order(index * 737 % kOrderCount, Side::buy, 990, 1)});
+  ASSERT_THAT(list_rejections(execute_block()), testing::IsEmpty());
+  std::uint64_t expected_id = 0;
+  for (std::optional cursor{ClientOrderId{}}; cursor;) {
+    const OrderPage page = chain_->create_reader()->list_open_orders({0}, *cursor, 999);
+    for (const OrderInfo& order : page.orders) ASSERT_EQ(order.client_order_id.value, expected_id++);
+    cursor = page.next_cursor;
+  }
+  EXPECT_EQ(expected_id, kOrderCount);
+  chain_ = chain_->restore_snapshot(2);
+  auto cancels = select_events<OrderCancelled>(execute_request(0, {CancelAll{}}));
+  std::ranges::copy(select_events<OrderCancelled>(execute_block()), std::back_inserter(cancels));
+  EXPECT_EQ(cancels.size(), kOrderCount);
+  EXPECT_TRUE(std::ranges::is_sorted(cancels, {}, &OrderCancelled::order_id));
+}
+
+TEST_F(OrderIndexTest, FindsAnOrderByIdAfterItsRingElementIsReused) {
+  config_.limits.max_orders = 4;
+  start_chain({1'000'000});
+  execute_request(0, {make_order(1, Side::buy, 990, 1)});
+  chain_ = chain_->restore_snapshot(1);
+  execute_request(0, {make_order(3, Side::buy, 990, 1)});
+  for (int count = 0; count < 200; ++count) {
+    execute_request(0, {make_order(2, Side::buy, 990, 1), CancelOrder{{2}}});
+    ASSERT_TRUE(chain_->create_reader()->find_order({2}));
+  }
+  EXPECT_FALSE(chain_->create_reader()->find_order({5}));
+  EXPECT_THAT(list_rejections(execute_request(0, {CancelOrderById{{1}}, CancelOrderById{{1}}})),
+              testing::ElementsAre(RejectReason::unknown_order));
+}
+
+// The times are in the tree, in the wheel, at its end and beyond it, and each has orders in descending time.
+TEST_F(OrderIndexTest, OrdersExpireByTimeAndIdAfterAnyPause) {
+  constexpr UnixTimeMs kWheelMs = ExpiryQueue::kWheelSeconds * kSecondMs;
+  for (const UnixTimeMs pause_ms : {kWheelMs / 64, kWheelMs, 3 * kWheelMs}) {
+    start_chain({1'000'000'000});
+    std::vector<std::pair<UnixTimeMs, std::uint64_t>> expected_expiries;
+    for (const UnixTimeMs delay_ms : {2 * kWheelMs, kWheelMs + 4'000, kWheelMs + 3'000, kSecondMs * 9, kSecondMs}) {
+      for (UnixTimeMs offset_ms = 0; offset_ms < 30; ++offset_ms) {
+        PlaceOrder order = make_order(expected_expiries.size(), Side::buy, 990, 1);
+        order.good_till_ms = block_.time_ms + delay_ms - (offset_ms / 2);
+        expected_expiries.emplace_back(order.good_till_ms, order.client_order_id.value);
+        add_request(0, {order});
+      }
+    }
+    execute_block();
+    std::ranges::sort(expected_expiries);
+    for (auto expected = expected_expiries.begin(); expected != expected_expiries.end();) {
+      const UnixTimeMs time_ms = block_.time_ms += pause_ms;
+      for (const OrderCancelled& event : select_events<OrderCancelled>(execute_block())) {
+        ASSERT_LE(expected->first, time_ms);
+        ASSERT_EQ(event.client_order_id.value, (expected++)->second);
+      }
+      ASSERT_TRUE(expected == expected_expiries.end() || expected->first > time_ms);
+    }
+  }
+}
+
+TEST(RankSetsTest, VisitsTheRanksOfAnOrderedSetFromAnyRank) {
+  state::Store store;
+  RankSets sets{store, 2, kMaxEntryCount, SeededHasher{1}};
+  std::array<std::set<std::uint32_t>, 2> expected_sets;
+  std::mt19937 random{1};
+  // The ranks lie around the boundaries of words and segments, and most segments are empty.
+  const auto draw_rank = [&] {
+    return static_cast<std::uint32_t>((random() % 6 * 384'000) + (random() % 8 * 64) + (random() % 2 * 63));
+  };
+  store.open_layer();
+  for (std::uint32_t step = 0; step < 20'000; ++step) {
+    const RankSets::Key key{step % 2, draw_rank()};
+    std::set<std::uint32_t>& expected = expected_sets[key.set_index];
+    if (expected.erase(key.rank) != 0) {
+      sets.erase_rank(key);
+    } else if (random() % 8 == 0) {
+      expected.insert(key.rank);
+      sets.insert_rank(key);
+    }
+    const std::uint32_t first_rank = draw_rank();
+    std::vector<std::uint32_t> ranks;
+    sets.visit_ranks(kNewestLayer, {key.set_index, first_rank}, [&](std::uint32_t rank) {
+      ranks.push_back(rank);
+      return true;
+    });
+    ASSERT_EQ(ranks, std::vector(expected.lower_bound(first_rank), expected.end()));
+  }
+}
+
 TEST(HashIndexTest, FindsExactlyTheInsertedSlotsDespiteEqualHashes) {
   state::Store store;
-  HashIndex<> index{store, kMaxEntryCount};
+  HashIndex index{store, kMaxEntryCount};
   const SeededHasher hasher{1};
   const auto hash_slot = [&](Slot slot) { return hasher.hash_sequence_number(slot / 2); };
   store.open_layer();
-  for (Slot slot = 1; slot <= kMaxEntryCount; ++slot) index.insert_slot(slot, hash_slot);
+  for (Slot slot = 1; slot <= kMaxEntryCount; ++slot) index.insert_slot(hash_slot(slot), slot);
   for (Slot slot = 3; slot <= kMaxEntryCount; slot += 3) index.erase_slot(hash_slot(slot), slot);
   for (Slot slot = 1; slot <= kMaxEntryCount; ++slot) {
     ASSERT_EQ(index.find_slot(kNewestLayer, hash_slot(slot), [&](Slot other) { return other == slot; }),

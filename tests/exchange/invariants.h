@@ -13,7 +13,7 @@ inline void expect_invariants(const ExchangeReader& reader, const ExchangeConfig
   const ExchangeTotals totals = reader.get_totals();
   __int128_t total_value = __int128_t{totals.insurance_fund} + totals.funding_balance;
   Amount net_funding = totals.funding_balance;
-  std::vector<SignedQuantity> net_sizes(config.markets.size());
+  std::vector<SignedQuantity> net_sizes(reader.list_markets().size());
   for (AccountId id; id.value < totals.account_count; ++id.value) {
     const AccountInfo account = reader.find_account(id).value();
     total_value += account.collateral;
@@ -27,7 +27,8 @@ inline void expect_invariants(const ExchangeReader& reader, const ExchangeConfig
   EXPECT_EQ(static_cast<Amount>(total_value), totals.net_deposits + config.initial_insurance_fund) << "conservation";
   EXPECT_EQ(totals.uncovered_deficit, 0) << "solvency: the fund is negative";
   EXPECT_GE(net_funding, 0) << "funding pays out more than it collects";
-  for (MarketId market; market < config.get_end_market(); ++market.value) {
+  for (const MarketInfo& info : reader.list_markets()) {
+    const MarketId market = info.market;
     EXPECT_EQ(net_sizes[market.value], 0) << "market " << market.value;
     const BookInfo book = reader.find_book(market, 1).value();
     EXPECT_TRUE(book.bids.empty() || book.asks.empty() || book.bids[0].price < book.asks[0].price)

@@ -319,7 +319,7 @@ TEST_F(LiquidationTest, AccountKeepsSurplusFromBidAboveMarkPriceAfterFee) {
   start_with_dollars({1'000'000, 10'100});
   execute_trade(1, 0);
   execute_request(0, {make_order(1, Side::buy, 95'000, kLots)});
-  EXPECT_EQ(select_events<AccountLiquidated>(set_oracle_price(80'000)).at(0).insurance_payment, -475 * kDollar);
+  EXPECT_EQ(select_events<Fill>(set_oracle_price(80'000)).at(0).taker.fee, 475 * kDollar);
   EXPECT_EQ(get_account(1).collateral, 4'615 * kDollar);
 }
 

@@ -87,6 +87,20 @@ TEST_F(MarginTest, InsuranceFundCoversLossBeyondEquity) {
   EXPECT_EQ(get_totals().insurance_fund, 1'000'500 + 80 - 90'000);
 }
 
+TEST_F(MarginTest, EventsOfABankruptAccountSumToItsCollateralChange) {
+  config_.initial_insurance_fund = 1'000'000;
+  open_leveraged_position();
+  add_request(2, {make_order(1, Side::buy, 800, 1'000)});
+  exceed_max_oracle_age();
+  Amount collateral = get_account(1).collateral;
+  const std::vector<Event> events = set_oracle_price(800);
+  for (const Fill& fill : select_events<Fill>(events))
+    collateral += fill.taker.realized_profit - fill.taker.fee - fill.taker.funding_payment;
+  ASSERT_LT(collateral, 0);
+  for (const AccountLiquidated& event : select_events<AccountLiquidated>(events)) collateral += event.insurance_payment;
+  EXPECT_EQ(collateral, get_account(1).collateral);
+}
+
 TEST_F(MarginTest, DeleveragesWhenInsuranceFundRunsOut) {
   config_.initial_insurance_fund = 29'500;
   open_leveraged_position();

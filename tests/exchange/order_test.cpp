@@ -48,11 +48,8 @@ TEST_F(OrderTest, ReplaceKeepsPriorityOnlyWhenItReducesQuantity) {
   EXPECT_THAT(buy_lots(100), ElementsAre(std::pair{2, 4}, std::pair{3, 5}, std::pair{1, 6}));
 }
 
-TEST_F(OrderTest, CancelThatOvertakesItsOrderStopsItUntilExpiry) {
-  const UnixTimeMs expiry_ms = select_events<CancelRecorded>(execute_request(0, {CancelOrder{{7}}})).at(0).expiry_ms;
-  block_.time_ms = expiry_ms;
-  EXPECT_THAT(list_rejections(execute_request(0, {make_order(7, Side::sell, 1'000, 5)})),
-              ElementsAre(RejectReason::already_cancelled));
+TEST_F(OrderTest, CancelWithoutAnOpenOrderIsRejectedAndStopsNoLaterOne) {
+  EXPECT_THAT(list_rejections(execute_request(0, {CancelOrder{{7}}})), ElementsAre(RejectReason::unknown_order));
   EXPECT_THAT(list_rejections(execute_request(0, {make_order(7, Side::sell, 1'000, 5)})), IsEmpty());
 }
 
@@ -72,10 +69,9 @@ TEST_F(OrderTest, TimedCancelAllStopsEveryFillAfterOutageEvenBeyondBlockBudget) 
   execute_request(0, {ScheduleCancelAll{block_.time_ms + 5'000}});
   block_.time_ms += 30'000;
   EXPECT_THAT(buy_lots(100), IsEmpty());
-  EXPECT_EQ(get_account(0).open_order_count, 20 - 1 - 16);
-  EXPECT_THAT(list_rejections(execute_request(0, {make_order(9, Side::sell, 1'000, 5)})),
-              ElementsAre(RejectReason::cancel_all_in_progress));
+  EXPECT_EQ(get_account(0).open_order_count, 20 - 1);
   EXPECT_THAT(list_rejections(execute_request(0, {make_order(9, Side::sell, 1'000, 5)})), IsEmpty());
+  for (int count = 0; count < 8; ++count) execute_block();
   EXPECT_EQ(get_account(0).open_order_count, 1);
 }
 
@@ -92,7 +88,7 @@ TEST_F(OrderTest, AccountWithUnfinishedCancelAllStillTakes) {
   config_.limits.max_bulk_cancels_per_second = 1;
   config_.limits.max_matches_per_order = 1;
   SetUp();
-  for (std::uint64_t id = 2; id <= 20; ++id) add_request(2, {make_order(id, Side::buy, 999, 5)});
+  for (std::uint64_t id = 2; id <= 30; ++id) add_request(2, {make_order(id, Side::buy, 999, 5)});
   add_request(2, {CancelAll{}});
   add_request(0, {make_order(1, Side::sell, 1'000, 5)});
   EXPECT_THAT(buy_lots(5), SizeIs(1));

@@ -32,9 +32,9 @@ class PriceRulesTest : public DefaultRulesTest {
 
 TEST_F(PriceRulesTest, OneOracleCannotSetMarkPriceWhileAnotherIsDown) {
   set_oracle_price(kMarkPrice);
-  EXPECT_THAT(publish_prices({100 * kMarkPrice, kMarkPrice}), IsEmpty());
-  block_.time_ms += config_.max_oracle_age_ms;
   EXPECT_THAT(publish_prices({100 * kMarkPrice, kMarkPrice}), ElementsAre(MarkPriceUpdated{{0}, {kMarkPrice}, true}));
+  block_.time_ms += config_.max_oracle_age_ms;
+  EXPECT_THAT(publish_prices({100 * kMarkPrice, kMarkPrice}), IsEmpty());
 }
 
 TEST_F(PriceRulesTest, BareMajorityMovesThePriceOnlyAsFarAsBothReportsSay) {
@@ -57,7 +57,7 @@ TEST_F(PriceRulesTest, BidThatItsAccountCannotAffordSetsNoFunding) {
 
 TEST_F(PriceRulesTest, MarkPriceThatMajorityContradictsIsStaleAtOnce) {
   set_oracle_price(kMarkPrice);
-  EXPECT_THAT(publish_prices({90'000, 80'000, 70'000}), ElementsAre(MarkPriceUpdated{{0}, {kMarkPrice}, true}));
+  EXPECT_THAT(publish_prices({90'000, 80'000, 70'000}), ElementsAre(MarkPriceUpdated{{0}, {80'000}, true}));
   EXPECT_THAT(publish_prices({70'100}), ElementsAre(MarkPriceUpdated{{0}, {70'100}, false}));
 }
 

@@ -1,7 +1,5 @@
 #include "random_flow.h"
 
-#include "exchange_api/session_nonce.h"
-
 namespace furrow::exchange {
 namespace {
 
@@ -10,14 +8,15 @@ constexpr double kInvalidValueProbability = 0.005;
 
 bool can_fill_order(const Action& action) {
   const auto* order = std::get_if<PlaceOrder>(&action);
-  return order != nullptr ? order->time_in_force != TimeInForce::post_only
-                          : std::holds_alternative<ReplaceOrder>(action);
+  return order != nullptr
+             ? order->time_in_force != TimeInForce::post_only
+             : std::holds_alternative<ReplaceOrder>(action) || std::holds_alternative<PlaceBracketOrder>(action);
 }
 
 }  // namespace
 
-RandomFlow::RandomFlow(std::uint64_t seed, bool has_extreme_values)
-    : SeededRandom{seed}, has_extreme_values_{has_extreme_values} {
+RandomFlow::RandomFlow(std::uint64_t seed, bool has_extreme_values, bool has_trigger_orders)
+    : SeededRandom{seed}, has_extreme_values_{has_extreme_values}, has_trigger_orders_{has_trigger_orders} {
   // With 80 keys, the accounts span two index trees.
   key_count_ = draw_element({4U, 12U, 12U, 80U});
   client_order_id_count_ = draw_element({20U, 200U});
@@ -56,7 +55,8 @@ void RandomFlow::draw_config() {
                                     .max_matches_per_order = draw_element({1U, 2U}),
                                     .max_bulk_cancels_per_second = 7,
                                     .max_liquidation_steps_per_second = 3,
-                                    .max_deposit_ids = 4};
+                                    .max_deposit_ids = 4,
+                                    .max_sessions = 8};
   boost::mp11::mp_for_each<boost::describe::describe_members<ExchangeLimits, boost::describe::mod_public>>(
       [&](auto member) {
         if (draw_flag(0.25)) config_.limits.*member.pointer = small_limits.*member.pointer;
@@ -114,7 +114,45 @@ PlaceOrder RandomFlow::draw_order() {
           draw_flag(0.2) ? draw_deadline() : 0};
 }
 
+ExitOrder RandomFlow::draw_exit(MarketId market, Side side, TriggerKind kind) {
+  const std::int64_t direction = (side == Side::sell) == (kind == TriggerKind::take_profit) ? 1 : -1;
+  const std::int64_t offset_ppm = direction * draw_element({-1, 1, 2, 3, 10, 30, 60}) * 1'000;
+  ExitOrder exit{kind, draw_price(market, offset_ppm), draw_client_order_id()};
+  if (draw_flag(0.3)) exit.limit_price = draw_price(market, offset_ppm + draw_element({-30'000, 0, 30'000}));
+  exit.max_slippage_ppm = draw_flag(0.01) ? 1'000'000 : draw_element({0U, 10'000U, 50'000U, 999'999U});
+  return exit;
+}
+
+Action RandomFlow::draw_trigger_action() {
+  if (draw_flag(0.03)) return WithdrawTo{draw_amount(), Bytes(draw_element({0U, 1U, 20U, 64U, 65U}), height_.value)};
+  if (draw_flag(0.01)) return SetTradeKeyLossLimit{0};
+  if (draw_flag(0.03)) return AddTradeKey{make_key(key_count_)};
+  if (draw_flag(0.15)) return CancelTriggerOrder{draw_client_order_id()};
+  const PlaceOrder order = draw_order();
+  const auto draw_kind = [&] { return draw_element({TriggerKind::stop_loss, TriggerKind::take_profit}); };
+  if (draw_flag(0.5)) {
+    const ExitOrder terms = draw_exit(order.market, order.side, draw_kind());
+    return PlaceTriggerOrder{order.market,
+                             order.side,
+                             terms.kind,
+                             terms.trigger_price,
+                             terms.client_order_id,
+                             draw_flag(0.3) ? std::nullopt : std::optional{order.quantity},
+                             terms.limit_price,
+                             terms.max_slippage_ppm,
+                             draw_flag(0.6)};
+  }
+  PlaceBracketOrder bracket{order.market,          order.side,        order.time_in_force, order.price, order.quantity,
+                            order.client_order_id, order.good_till_ms};
+  for (const TriggerKind kind : {TriggerKind::take_profit, TriggerKind::stop_loss, draw_kind()}) {
+    if (draw_flag(bracket.exits.size() < 2 ? 0.8 : 0.05))
+      bracket.exits.push_back(draw_exit(order.market, get_opposite_side(order.side), kind));
+  }
+  return bracket;
+}
+
 Action RandomFlow::draw_action(OrderId last_order_id) {
+  if (has_trigger_orders_ && draw_flag(0.4)) return draw_trigger_action();
   const std::uint64_t permille = draw_integer(0, 999);
   if (permille < 650) return draw_order();
   if (permille < 830) {
@@ -128,14 +166,16 @@ Action RandomFlow::draw_action(OrderId last_order_id) {
   if (permille < 955) return ScheduleCancelAll{draw_deadline()};
   if (permille < 957) return FundInsurance{draw_amount()};
   if (permille < 967) return Withdraw{draw_amount()};
-  if (permille < 975) return Transfer{draw_owner_key(), draw_amount()};
+  if (permille < 969) return TransferToExistingAccount{draw_owner_key(), draw_amount()};
+  if (permille < 975) return Transfer{draw_flag(0.1) ? PublicKey{} : draw_owner_key(), draw_amount()};
+  if (permille < 979) return SetTradeKeyLossLimit{draw_element({0U, 0U, 500U, kNoLossLimitPpm, kNoLossLimitPpm + 1})};
   if (permille < 990) return AddTradeKey{draw_trade_key()};
   if (permille < 998) return RevokeTradeKey{draw_trade_key()};
   return draw_deposit();
 }
 
 Action RandomFlow::draw_deposit() {
-  if (draw_flag(0.3)) return Deposit{draw_owner_key(), draw_amount()};
+  if (draw_flag(0.3)) return Deposit{draw_flag(0.02) ? PublicKey{{2}} : draw_owner_key(), draw_amount()};
   return DepositOnce{draw_owner_key(), draw_amount(), draw_integer(0, 30) + (4 * deposit_count_++)};
 }
 
@@ -143,12 +183,10 @@ RequestBody RandomFlow::draw_request(OrderId last_order_id) {
   if (draw_flag(height_.value < 5 ? 0.7 : 0.05)) return {.signer = kBridgeKey, .actions = {draw_deposit()}};
   if (draw_flag(0.01)) return draw_oracle_request(draw_owner_key());
   RequestBody request{.signer = draw_owner_key(), .expiry_ms = draw_deadline()};
-  // Derived without a draw. The numbers ascend with the height, but not within 4 heights.
-  if (const std::uint64_t bits = (++request_count_ * 0x9E37'79B9'7F4A'7C15) >> 32U; bits % 4 == 0)
-    request.nonce = make_session_nonce(((bits % 5 % 3) << 32U) + (4 * height_.value) + (bits % 17),
-                                       bits % 7 < 3 ? kOrderedSessionTag : kSessionTag);
   if (draw_flag(0.15))
     request.owner = std::exchange(request.signer, draw_flag(0.9) ? draw_trade_key() : draw_owner_key());
+  if (has_trigger_orders_ && !request.owner && draw_flag(0.3))
+    request.owner = std::exchange(request.signer, make_key(key_count_));
   const std::size_t action_count = draw_flag(0.003) ? kMaxActionsPerRequest + draw_integer(0, 1) : draw_integer(0, 5);
   while (request.actions.size() < action_count) request.actions.push_back(draw_action(last_order_id));
   // Rejected fill_or_kill orders use up an allowance and the work of a request.
@@ -159,7 +197,19 @@ RequestBody RandomFlow::draw_request(OrderId last_order_id) {
     std::fill_n(request.actions.begin() + 128, 126,
                 PlaceOrder{{0}, Side::sell, {1}, {2}, {999}, TimeInForce::fill_or_kill});
   }
+  // These reach the limit of one market, and then outlast their account's equity.
+  if (has_trigger_orders_ && draw_flag(0.005)) {
+    request.actions.clear();
+    for (std::uint64_t id = 2'000; id < 2'034; ++id)
+      request.actions.emplace_back(
+          PlaceTriggerOrder{{1}, Side::buy, TriggerKind::take_profit, {1}, {id}, Quantity{1}, {}, 0, false});
+  }
   if (draw_flag(0.1)) std::erase_if(request.actions, std::not_fn(is_cancel));
+  // Derived without a draw. The numbers ascend with the height, but not within 4 heights.
+  if (const std::uint64_t bits = (++request_count_ * 0x9E37'79B9'7F4A'7C15) >> 32U; bits % 4 == 0) {
+    request.nonce = bits % 5;
+    request.actions.emplace_back(Sequence{(4 * height_.value) + (bits % 17), bits % 7 == 0 ? 3 * height_.value : 0});
+  }
   return request;
 }
 

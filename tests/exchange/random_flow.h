@@ -10,7 +10,8 @@ namespace furrow::exchange {
 class RandomFlow : public SeededRandom {
  public:
   // With `has_extreme_values`, prices, quantities and deposits span their whole ranges.
-  RandomFlow(std::uint64_t seed, bool has_extreme_values);
+  // `has_trigger_orders` adds those, bracket orders and withdrawals with a destination.
+  RandomFlow(std::uint64_t seed, bool has_extreme_values, bool has_trigger_orders = false);
 
   [[nodiscard]] const ExchangeConfig& get_config() const { return config_; }
   [[nodiscard]] bool has_extreme_values() const { return has_extreme_values_; }
@@ -29,12 +30,15 @@ class RandomFlow : public SeededRandom {
   [[nodiscard]] ClientOrderId draw_client_order_id();
   [[nodiscard]] PlaceOrder draw_order();
   [[nodiscard]] Action draw_action(OrderId last_order_id);
+  [[nodiscard]] ExitOrder draw_exit(MarketId market, Side side, TriggerKind kind);
+  [[nodiscard]] Action draw_trigger_action();
   [[nodiscard]] Action draw_deposit();
   [[nodiscard]] RequestBody draw_request(OrderId last_order_id);
   [[nodiscard]] RequestBody draw_oracle_request(const PublicKey& oracle_key);
   void move_prices();
 
   bool has_extreme_values_;
+  bool has_trigger_orders_;
   std::uint64_t key_count_ = 0;
   std::uint64_t client_order_id_count_ = 0;
   std::int64_t volatility_permille_ = 0;

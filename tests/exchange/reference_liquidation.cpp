@@ -13,7 +13,8 @@ void ReferenceModel::run_steps_and_passes() {
   }
   for (const ModelMarket& market : markets_) {
     const MarketId id = market.info.market;
-    while (has_budget() && market.stale_seconds == config_.max_stale_seconds && get_open_interest(id) > 0) {
+    while (has_budget() && (market.is_delisted || market.stale_seconds == config_.max_stale_seconds) &&
+           get_open_interest(id) > 0) {
       OrderInfo taker{.account = find_newest_position(id, Side::buy), .market = id, .side = Side::sell};
       taker.resting_quantity = {get_reducible_lots(taker.account, id, Side::sell)};
       deleverage_counterparty(taker, market.info.mark_price);
@@ -144,22 +145,34 @@ OrderInfo ReferenceModel::plan_liquidation(AccountId id) const {
 
 void ReferenceModel::liquidate_position(AccountId id) {
   AccountLiquidated event{{}, saturate_amount(get_equity(id)), saturate_amount(get_maintenance_margin(id))};
-  const std::int64_t old_cancel_budget = cancel_budget_;
-  cancel_within_budget(id, CancelReason::liquidation, 0, 16);
-  liquidation_budget_ += 128 * (old_cancel_budget - cancel_budget_);
-  OrderInfo taker = plan_liquidation(id);
+  mark_all_orders(id);
+  const std::uint32_t removed_count =
+      remove_marked_orders(id, CancelReason::liquidation, std::min(cancel_budget_, 16U));
+  cancel_budget_ -= removed_count;
+  liquidation_budget_ += 128LL * removed_count;
+  ModelOrder taker{plan_liquidation(id)};
   const MarketConfig& market = config_.markets[taker.market.value];
-  Integer notional;
+  const std::size_t first_event_index = events_.size();
   do {
-    if (const std::vector<ModelOrder> makers = list_crossing_orders(taker); makers.empty()) {
+    if (list_crossing_orders(taker).empty()) {
       deleverage_counterparty(taker, get_close_price(taker, -get_lot_gain(taker.market, -get_sign(taker.side))));
     } else {
-      taker.filled_quantity = {};
       review_parties(taker, match_order(taker, {FillKind::liquidation, std::max(0, market.maker_fee_ppm)}).makers);
-      notional += Integer{taker.filled_quantity.value} * makers[0].price.value;
     }
   } while (taker.resting_quantity.value > 0 && has_budget());
-  const Integer payment = -std::min(get_equity(id), apply_rate(notional, market.liquidation_fee_ppm));
+  Integer notional;
+  for (Event& other : std::span{events_}.subspan(first_event_index)) {
+    auto* fill = std::get_if<Fill>(&other);
+    if (fill == nullptr || fill->kind == FillKind::deleverage) continue;
+    const Integer earlier_fees = apply_rate(notional, market.liquidation_fee_ppm);
+    notional += Integer{fill->quantity.value} * fill->price.value;
+    const Integer fee =
+        std::clamp<Integer>(get_equity(id), 0, apply_rate(notional, market.liquidation_fee_ppm) - earlier_fees);
+    accounts_[id.value].collateral -= fee;
+    insurance_fund_ += fee;
+    fill->taker.fee = saturate_amount(fee);
+  }
+  const Integer payment = std::max<Integer>(0, -get_equity(id));
   accounts_[id.value].collateral += payment;
   insurance_fund_ -= payment;
   event.account = stamp_account(id);

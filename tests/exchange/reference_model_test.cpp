@@ -4,10 +4,9 @@
 
 #include <boost/describe/enum_to_string.hpp>
 
-#include "common/thread_pool.h"
 #include "focused_flow.h"
+#include "governed_flow.h"
 #include "invariants.h"
-#include "random_flow.h"
 
 namespace furrow::exchange {
 namespace {
@@ -72,7 +71,8 @@ class EventConsumer {
     std::size_t matched_count = 0;
     for (const auto* requests : {&block.system_requests, &block.maker_requests, &block.requests}) {
       for (const RequestBody& request : *requests) {
-        if (matched_count < outcome_counts.size() && outcome_counts[matched_count] == request.actions.size())
+        if (matched_count < outcome_counts.size() &&
+            outcome_counts[matched_count] == get_payload_actions(request).size())
           ++matched_count;
       }
     }
@@ -111,8 +111,7 @@ class DifferentialRun {
   DifferentialRun(std::uint64_t seed, Flow flow)
       : flow_{std::move(flow)},
         committed_model_{flow_.get_config()},
-        chain_{flow_.get_config(), seed,
-               std::make_shared<ThreadPool>(1 + (seed % TaskRunner::kMaxThreadCount), "test")},
+        chain_{flow_.get_config(), seed},
         replica_{std::make_unique<Chain>(flow_.get_config(), seed + 1)} {}
 
   // Returns the committed events.
@@ -190,19 +189,27 @@ class EventCoverage {
     if (const auto* rejected = std::get_if<ActionRejected>(&event)) reject_reasons_.insert(rejected->reason);
     if (const auto* cancelled = std::get_if<OrderCancelled>(&event)) cancel_reasons_.insert(cancelled->reason);
     if (const auto* remainder = std::get_if<RemainderCancelled>(&event)) cancel_reasons_.insert(remainder->reason);
+    if (const auto* trigger = std::get_if<TriggerOrderCancelled>(&event)) cancel_reasons_.insert(trigger->reason);
+    if (const auto* placed = std::get_if<TriggerOrderPlaced>(&event))
+      has_rearmed_order_ |= !placed->action_index && placed->order.quantity != Quantity{};
     if (const auto* fill = std::get_if<Fill>(&event)) fill_kinds_.insert(fill->kind);
   }
 
   void expect_complete() {
     // Only earlier rules versions give these.
-    reject_reasons_.insert({RejectReason::open_interest_limit, RejectReason::withdrawals_suspended});
+    event_types_.insert(Event{CancelRecorded{}}.index());
+    reject_reasons_.insert({RejectReason::already_cancelled, RejectReason::cancel_all_in_progress,
+                            RejectReason::open_interest_limit, RejectReason::withdrawals_suspended});
     cancel_reasons_.insert(CancelReason::market_stale);
     // Only ExchangeReader::check_request gives these.
     reject_reasons_.insert({RejectReason::too_many_actions, RejectReason::unknown_account});
+    // Chain::execute_block omits it.
+    event_types_.insert(Event{MarketStreamAdvanced{}}.index());
     EXPECT_EQ(event_types_.size(), std::variant_size_v<Event>);
     expect_all_enumerators(reject_reasons_);
     expect_all_enumerators(cancel_reasons_);
     expect_all_enumerators(fill_kinds_);
+    EXPECT_TRUE(has_rearmed_order_);
   }
 
  private:
@@ -217,6 +224,7 @@ class EventCoverage {
   std::set<RejectReason> reject_reasons_;
   std::set<CancelReason> cancel_reasons_;
   std::set<FillKind> fill_kinds_;
+  bool has_rearmed_order_ = false;
 };
 
 TEST(ReferenceModelTest, AgreesAcrossDiscardedForksAndSnapshots) {
@@ -224,6 +232,12 @@ TEST(ReferenceModelTest, AgreesAcrossDiscardedForksAndSnapshots) {
   for (std::uint64_t seed = 1; seed <= get_seed_count() && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     for (const Event& event : DifferentialRun{seed, RandomFlow{seed, false}}.run_blocks()) coverage.add_event(event);
+    if (seed % 2 == 0) {
+      for (const Event& event : DifferentialRun{seed, GovernedFlow{seed}}.run_blocks()) coverage.add_event(event);
+      continue;
+    }
+    for (const Event& event : DifferentialRun{seed, RandomFlow{seed, seed % 8 == 7, true}}.run_blocks())
+      coverage.add_event(event);
   }
   coverage.expect_complete();
 }
@@ -251,7 +265,8 @@ void expect_agreement(FlowFocus focus) {
 
 TEST(ReferenceModelTest, AgreesOnSessions) { expect_agreement(FlowFocus::sessions); }
 TEST(ReferenceModelTest, AgreesOnWorkLimits) { expect_agreement(FlowFocus::work_limits); }
-TEST(ReferenceModelTest, AgreesOnLateCancels) { expect_agreement(FlowFocus::late_cancels); }
+TEST(ReferenceModelTest, AgreesOnBulkCancels) { expect_agreement(FlowFocus::bulk_cancels); }
+TEST(ReferenceModelTest, AgreesOnCloses) { expect_agreement(FlowFocus::closes); }
 TEST(ReferenceModelTest, AgreesOnHedges) { expect_agreement(FlowFocus::hedges); }
 TEST(ReferenceModelTest, AgreesOnDisputes) { expect_agreement(FlowFocus::disputes); }
 

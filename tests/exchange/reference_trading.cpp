@@ -50,6 +50,8 @@ ReferenceModel::Integer ReferenceModel::get_lot_lag(MarketId market, std::int64_
 }
 
 MarketStatus ReferenceModel::get_status(MarketId market) const {
+  if (markets_[market.value].is_delisted) return MarketStatus::delisted;
+  if (markets_[market.value].is_halted) return MarketStatus::halted;
   if (markets_[market.value].info.is_stale) return MarketStatus::stale;
   if (std::abs(get_oracle(market) - get_mark(market)) > get_tolerance(market)) return MarketStatus::mark_lagging;
   return markets_[market.value].is_disputed ? MarketStatus::disputed : MarketStatus::active;
@@ -83,7 +85,7 @@ ReferenceModel::Integer ReferenceModel::sum_maintenance_margin(const ModelPositi
 ReferenceModel::Integer ReferenceModel::get_order_margin(AccountId id, OrderId excluded_id) const {
   Integer margin;
   for (const auto& [order_id, order] : orders_) {
-    if (order.account == id && order_id != excluded_id) margin += order.margin_per_lot * order.resting_quantity.value;
+    if (order.account == id && order_id != excluded_id && order.is_live()) margin += order.get_margin();
   }
   return margin;
 }
@@ -111,9 +113,9 @@ std::uint64_t ReferenceModel::get_open_interest(MarketId market) const {
   return lots;
 }
 
-bool ReferenceModel::is_cancelling(AccountId id) const {
+bool ReferenceModel::is_schedule_due(AccountId id) const {
   const ModelAccount& account = accounts_[id.value];
-  return account.has_unfinished_cancel_all || (0 < account.deadline_ms && account.deadline_ms <= now_ms_);
+  return 0 < account.deadline_ms && account.deadline_ms <= now_ms_;
 }
 
 bool ReferenceModel::is_expired(const OrderInfo& order) const {
@@ -128,14 +130,16 @@ std::map<ClientOrderId, OrderId> ReferenceModel::list_account_orders(AccountId i
   return orders;
 }
 
-std::vector<ReferenceModel::ModelOrder> ReferenceModel::list_crossing_orders(const OrderInfo& taker) const {
+std::vector<ReferenceModel::ModelOrder> ReferenceModel::list_crossing_orders(const OrderInfo& taker,
+                                                                             bool is_skipped) const {
   const auto get_signed_price = [&](const OrderInfo& order) {
     return get_sign(taker.side) * std::int64_t{order.price.value};
   };
   std::vector<ModelOrder> orders;
   for (const auto& [order_id, order] : orders_) {
     if (order.market == taker.market && order.side != taker.side &&
-        get_signed_price(order) <= get_signed_price(taker)) {
+        get_signed_price(order) <= get_signed_price(taker) &&
+        (is_schedule_due(order.account) || !order.is_live() || is_expired(order)) == is_skipped) {
       orders.push_back(order);
     }
   }
@@ -143,10 +147,12 @@ std::vector<ReferenceModel::ModelOrder> ReferenceModel::list_crossing_orders(con
   return orders;
 }
 
-std::vector<ReferenceModel::ModelOrder> ReferenceModel::list_reduce_only_orders(AccountId id, MarketId market) const {
+std::vector<ReferenceModel::ModelOrder> ReferenceModel::list_closing_orders(AccountId id, MarketId market) const {
   std::vector<ModelOrder> orders;
   for (const auto& [order_id, order] : orders_) {
-    if (order.account == id && order.market == market && order.is_reduce_only) orders.push_back(order);
+    if (order.account == id && order.market == market && (order.is_reduce_only || order.closing_lots > 0) &&
+        order.is_live())
+      orders.push_back(order);
     if (orders.size() == 32) break;
   }
   return orders;
@@ -205,127 +211,61 @@ FillParty ReferenceModel::settle_party(OrderInfo& order, Price price, std::uint6
 
 void ReferenceModel::cancel_order(OrderId id, CancelReason reason, std::optional<ActionIndex> index) {
   const ModelOrder order = orders_.extract(id).mapped();
-  covered_order_ids_.erase(id);
+  cancel_inactive_exits(order);
   events_.emplace_back(OrderCancelled{index, stamp_account(order.account), id, order.client_order_id, order.market,
                                       order.side, order.price, order.resting_quantity, reason});
 }
 
-std::uint32_t ReferenceModel::cancel_covered_orders(AccountId id, MarketId market, std::size_t max_count) {
-  std::map<ClientOrderId, OrderId> order_ids;
-  for (const OrderId order_id : covered_order_ids_) {
-    const ModelOrder& order = orders_.at(order_id);
-    if (order.account == id && order.market == market && order_ids.size() < max_count)
-      order_ids[order.client_order_id] = order_id;
-  }
-  for (const auto& [client_order_id, order_id] : order_ids) cancel_order(order_id, CancelReason::cancel_all);
-  return static_cast<std::uint32_t>(order_ids.size());
+std::size_t ReferenceModel::count_live_orders(AccountId id) const {
+  return std::ranges::count_if(orders_ | std::views::values,
+                               [&](const ModelOrder& order) { return order.account == id && order.is_live(); });
 }
 
-std::map<std::uint64_t, OrderId> ReferenceModel::list_cancel_scope(AccountId id, std::optional<MarketId> market) const {
-  std::map<std::uint64_t, OrderId> order_ids;
+bool ReferenceModel::has_marked_orders() const {
+  return !std::ranges::all_of(orders_ | std::views::values, &ModelOrder::is_live);
+}
+
+void ReferenceModel::mark_all_orders(AccountId id) {
+  for (auto& [order_id, order] : orders_) {
+    if (order.account == id) order.mark = Mark::all_markets;
+  }
+}
+
+std::uint32_t ReferenceModel::apply_due_schedule(AccountId id) {
+  if (!is_schedule_due(id)) return 0;
+  accounts_[id.value].deadline_ms = 0;
+  mark_all_orders(id);
+  const std::uint32_t count = count_opening_triggers(id);
+  cancel_opening_triggers(id);
+  return count;
+}
+
+AccountId ReferenceModel::select_marked_account() {
+  std::set<AccountId> ids;
   for (const auto& [order_id, order] : orders_) {
-    if (order.account == id && order.market == market.value_or(order.market))
-      order_ids[market ? order_id.value : order.client_order_id.value] = order_id;
+    if (!order.is_live()) ids.insert(order.account);
   }
-  return order_ids;
+  const auto next = ids.lower_bound(cancel_cursor_);
+  const AccountId id = next == ids.end() ? *ids.begin() : *next;
+  cancel_cursor_ = id + 1;
+  return id;
 }
 
-bool ReferenceModel::follows_cancel(const ModelOrder& order, const ModelLateCancel& cancel) {
-  return cancel.nonce < order.ordered_nonce && order.ordered_nonce <= cancel.ordered_nonce &&
-         (order.is_signed_by_owner || !cancel.is_signed_by_owner);
-}
-
-bool ReferenceModel::is_later_order(const ModelOrder& order) const {
-  return request_->nonce >> 56U == 0xC6 &&
-         follows_cancel(order, {get_session_nonce(), ordered_nonce_, is_signed_by_owner()});
-}
-
-bool ReferenceModel::is_covered_by_scan(OrderId order_id, std::optional<MarketId> market) const {
-  const ModelOrder& order = orders_.at(order_id);
-  const auto scan = scans_.find({order.account, market});
-  return scan != scans_.end() && std::ranges::any_of(scan->second.cancels, [&](const ModelLateCancel& cancel) {
-           return order_id <= cancel.last_order_id && !follows_cancel(order, cancel);
-         });
-}
-
-bool ReferenceModel::is_covered(OrderId order_id) const {
-  return covered_order_ids_.contains(order_id) || is_covered_by_scan(order_id, std::nullopt) ||
-         is_covered_by_scan(order_id, orders_.at(order_id).market);
-}
-
-bool ReferenceModel::is_redundant_cancel(AccountId id, std::optional<MarketId> market) const {
-  const auto order_ids = list_cancel_scope(id, market);
-  const auto is_redundant = [&](OrderId order_id) {
-    return orders_.at(order_id).has_paid_cancel && is_later_order(orders_.at(order_id));
-  };
-  return order_ids.size() < 32 && std::ranges::all_of(order_ids | std::views::values, is_redundant);
-}
-
-std::optional<std::uint32_t> ReferenceModel::try_cancel_earlier_orders(AccountId id, std::optional<MarketId> market,
-                                                                       std::size_t max_count) {
-  if (request_->nonce >> 56U != 0xC6 || !is_late() || is_cancelling(id)) return std::nullopt;
-  const auto order_ids = list_cancel_scope(id, market);
-  std::vector<ModelOrder*> exempt_orders;
-  std::map<ClientOrderId, OrderId> removed_ids;
-  for (const auto& [key, order_id] : order_ids) {
-    if (exempt_orders.size() == 32 || removed_ids.size() == max_count) break;
-    ModelOrder& order = orders_.at(order_id);
-    if (is_later_order(order) && !is_expired(order) && !is_covered(order_id)) {
-      exempt_orders.push_back(&order);
-    } else {
-      removed_ids[order.client_order_id] = order_id;
-    }
+std::uint32_t ReferenceModel::remove_marked_orders(AccountId id, CancelReason reason, std::size_t max_count) {
+  // The orders by id, for each bulk cancel.
+  std::map<std::pair<Mark, MarketId>, std::set<OrderId>> groups;
+  for (const auto& [order_id, order] : orders_) {
+    if (order.account == id && !order.is_live())
+      groups[{order.mark, order.mark == Mark::one_market ? order.market : MarketId{}}].insert(order_id);
   }
-  const bool is_complete = exempt_orders.size() + removed_ids.size() == order_ids.size();
-  if (!is_complete && scans_.size() == config_.limits.max_orders) return std::nullopt;
-  const auto payer = std::ranges::find(exempt_orders, false, &ModelOrder::has_paid_cancel);
-  if (removed_ids.empty() && payer != exempt_orders.end()) {
-    (*payer)->has_paid_cancel = true;
-  } else if (removed_ids.empty() && exempt_orders.size() == 32) {
-    if (get_available_actions(id) == 0) return std::nullopt;
-    charge_actions(id, 1);
-  }
-  for (const auto& [client_order_id, order_id] : removed_ids) cancel_order(order_id, CancelReason::cancel_all);
-  charge_work(cancel_pool_, id, removed_ids.size());
-  if (is_complete) return 0;
-  ModelScan& scan = scans_[{id, market}];
-  scan.is_repeated = scan.next_key != 0;
-  const ModelLateCancel cancel{get_session_nonce(), ordered_nonce_, is_signed_by_owner(), last_order_id_};
-  if (scan.cancels.empty() || scan.cancels.back().nonce >> 32U != cancel.nonce >> 32U) {
-    std::erase_if(scan.cancels, [](const ModelLateCancel& other) { return other.is_extended; });
-    scan.newer_orders.clear();
-  } else {
-    const std::uint64_t max_nonce = cancel.nonce | UINT32_MAX;
-    if (cancel.is_signed_by_owner)
-      std::erase_if(scan.newer_orders, [](const ModelOrder& order) { return !order.is_signed_by_owner; });
-    const bool is_bound_exceeded = std::ranges::any_of(scan.newer_orders, [&](const ModelOrder& order) {
-      return ordered_nonce_ < order.ordered_nonce && order.ordered_nonce <= max_nonce;
-    });
-    scan.cancels.push_back({cancel.nonce, is_bound_exceeded ? ordered_nonce_ : max_nonce, false, {}, true});
-    for (ModelLateCancel& other : scan.cancels) {
-      if (other.is_extended) other.last_order_id = last_order_id_;
-    }
-  }
-  scan.cancels.push_back(cancel);
-  return list_account_orders(id).size() - exempt_orders.size();
-}
-
-void ReferenceModel::cancel_in_bulk(AccountId id, CancelReason reason) {
-  const std::size_t order_count = orders_.size();
-  cancel_within_budget(id, reason, config_.limits.max_matches_per_order, get_work_limit(cancel_pool_, id));
-  charge_work(cancel_pool_, id, order_count - orders_.size());
-}
-
-void ReferenceModel::cancel_within_budget(AccountId id, CancelReason reason, std::size_t free_count,
-                                          std::size_t max_count) {
-  std::size_t count = 0;
-  for (const auto& [client_order_id, order_id] : list_account_orders(id)) {
-    ++count;
-    if (count > max_count || (count > free_count && cancel_budget_ == 0)) break;
-    if (count > free_count && cancel_budget_ > 0) --cancel_budget_;
+  if (groups.empty()) return 0;
+  std::uint32_t count = 0;
+  for (const OrderId order_id : groups.begin()->second) {
+    if (count == max_count) break;
     cancel_order(order_id, reason);
+    ++count;
   }
-  accounts_[id.value].has_unfinished_cancel_all = !list_account_orders(id).empty();
+  return count;
 }
 
 }  // namespace furrow::exchange

@@ -7,6 +7,8 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::SizeIs;
 
+constexpr std::size_t kOverdraftCount = 64;
+
 class ResourceTest : public DefaultRulesTest {
  protected:
   ResourceTest() { config_.resource_prices.min_notional_micros = 0; }
@@ -108,8 +110,8 @@ TEST_F(ResourceTest, ReviewVisitsAtMost32ImportedReduceOnlyOrdersAndTheOthersCan
     records.positions.push_back({{account}, {0}, account == 0 ? 1 : -1, kMarkPrice});
   }
   for (std::uint64_t id = 1; id <= kOrderCount; ++id) {
-    OrderInfo& order = records.orders.emplace_back(
-        OrderInfo{.side = Side::sell, .price = {kMarkPrice + 1}, .resting_quantity = {1}, .is_reduce_only = true});
+    migration::OrderRecord& order = records.orders.emplace_back(migration::OrderRecord{
+        .side = Side::sell, .price = {kMarkPrice + 1}, .resting_quantity = {1}, .is_reduce_only = true});
     order.order_id = {id};
     order.client_order_id = {id};
   }
@@ -145,7 +147,7 @@ TEST_F(ResourceTest, DepositWithoutIdIsUnauthorizedByDefault) {
 TEST_F(ResourceTest, EmptiedAccountAddsNoHistoryOnceItsAllowanceIsSpent) {
   start_with_dollars({1'000});
   execute_request(0, {Withdraw{1'000 * kDollar}});
-  EXPECT_EQ(send_flood(0, 5'000), 251);  // Of the least capacity, which is 256.
+  EXPECT_EQ(send_flood(0, 5'000), 251 + kOverdraftCount);  // Of the least capacity, which is 256.
   block_.time_ms += 600'000;
   EXPECT_EQ(send_flood(0, 10), 0);
   EXPECT_EQ(send_flood(0, 10, Deposit{make_key(0), 1}), 0);
@@ -161,9 +163,9 @@ TEST_F(ResourceTest, NewAccountGetsLargeAllowanceOnlyWithCollateral) {
   const AccountInfo account = get_account(1);
   EXPECT_EQ(std::tuple(account.remaining_allowance, account.allowance_capacity, account.allowance_per_minute),
             std::tuple(1'060, 1'066, 66));
-  EXPECT_EQ(send_flood(0, 5'000), 50);
-  EXPECT_EQ(send_flood(3, 5'000), 50);
-  EXPECT_EQ(send_flood(1, 5'000), 1'060);
+  EXPECT_EQ(send_flood(0, 5'000, Withdraw{}), 50);
+  EXPECT_EQ(send_flood(3, 5'000), 50 + kOverdraftCount);
+  EXPECT_EQ(send_flood(1, 5'000, Withdraw{}), 1'060);
 }
 
 TEST_F(ResourceTest, LifetimeBeyond20SecondsCostsAllowanceOnlyWhileRequestLogIsCongested) {
@@ -172,8 +174,7 @@ TEST_F(ResourceTest, LifetimeBeyond20SecondsCostsAllowanceOnlyWhileRequestLogIsC
   const auto count_executed_requests = [&](std::uint32_t account, UnixTimeMs lifetime_ms, bool is_congested) {
     block_.is_request_log_congested = is_congested;
     block_.requests.assign(
-        5'000,
-        {.signer = make_key(account), .expiry_ms = block_.time_ms + lifetime_ms, .actions = {CancelOrderById{}}});
+        5'000, {.signer = make_key(account), .expiry_ms = block_.time_ms + lifetime_ms, .actions = {Withdraw{}}});
     return list_rejections(execute_block()).size();
   };
   EXPECT_EQ(count_executed_requests(0, 60'000, false), 1'060);
@@ -201,7 +202,7 @@ TEST_F(ResourceTest, AccountWithoutAllowanceStillCancelsOrdersAndRevokesKeys) {
 TEST_F(ResourceTest, RequestIsSkippedUnlessAllowanceCoversAllItsActions) {
   block_interval_ms_ = 1;
   start_with_dollars({1});
-  const RequestBody request{.signer = make_key(0), .actions = std::vector<Action>(51, CancelOrderById{})};
+  const RequestBody request{.signer = make_key(0), .actions = std::vector<Action>(51, Withdraw{})};
   EXPECT_EQ(check_request(request).retry_after_ms, 10'000);
   EXPECT_THAT(execute_request(0, request.actions), IsEmpty());
   block_.time_ms += 10'000;
@@ -281,14 +282,12 @@ TEST_F(ResourceTest, TenMillionDollarsSustain100000ActionsPerSecond) {
   }
 }
 
-TEST_F(ResourceTest, EachOrderRecordedCancelAndPositionNeedsCapital) {
+TEST_F(ResourceTest, EachOrderAndPositionNeedsCapital) {
   start_with_dollars({10, 10, 3});
   add_asks(0, 100, 1, 1);
-  for (std::uint64_t id = 1; id <= 100; ++id) add_request(1, {CancelOrder{{id}}});
-  EXPECT_THAT(select_events<CancelRecorded>(execute_block()), SizeIs(16 + 10));
+  execute_block();
   EXPECT_EQ(get_account(0).open_order_count, 10);
-  add_request(0, {Withdraw{1}});
-  EXPECT_THAT(list_rejections(execute_request(1, {Withdraw{1}})), SizeIs(2));
+  EXPECT_THAT(list_rejections(execute_request(0, {Withdraw{1}})), SizeIs(1));
 
   execute_trade(1, 2, 1);
   const auto events = execute_request(2, {set_market(1, make_taker(Side::buy, kMarkPrice, 1))});
@@ -311,15 +310,16 @@ TEST_F(ResourceTest, OrdersAreCancelledWhenTheirCapitalIsTradedAway) {
 TEST_F(ResourceTest, LargeCancelAllDelaysNeitherSmallOnesNorOtherAccountsTurns) {
   config_.limits.max_bulk_cancels_per_second = 1'024;
   start_with_dollars({100'000, 100'000, 100'000});
-  add_asks(0, 5'000, 1);
+  constexpr std::uint64_t kActionWork = 16'008;
+  add_asks(0, kActionWork + 4'000, 1);
   add_asks(1, 1'000, 1);
-  add_asks(2, 1'100, 1);
+  add_asks(2, kActionWork + 100, 1);
   for (const std::uint32_t account : {0, 1, 2}) add_request(account, {CancelAll{}});
   execute_block();
   EXPECT_EQ(get_account(1).open_order_count, 0);
   execute_block();
   EXPECT_EQ(get_account(2).open_order_count, 0);
-  EXPECT_EQ(get_account(0).open_order_count, 5'000 - 1'000 - 256 - 156);
+  EXPECT_EQ(get_account(0).open_order_count, 4'000 - 156);
 }
 
 TEST_F(ResourceTest, TablesOfTheLargestLimitsFitInTheStore) {
@@ -333,7 +333,7 @@ TEST_F(ResourceTest, CancelAllInMarketLeavesOtherMarketsAndReportsWhatRemains) {
   config_.limits.max_matches_per_order = 1;
   start_with_dollars({1'000});
   add_asks(0, 5, 1, 0);
-  add_asks(0, 20, 1, 1, 100);
+  add_asks(0, 28, 1, 1, 100);
   const auto events = execute_request(0, {CancelAllInMarket{{1}}, CancelAllInMarket{{1}}, CancelAllInMarket{{2}}});
   const auto outcomes = select_events<CancelAllInMarketAccepted>(events);
   EXPECT_EQ(outcomes.at(0).remaining_order_count, 4);

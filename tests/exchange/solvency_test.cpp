@@ -32,6 +32,7 @@ Amount get_search_score(const SolvencyAuditor& auditor) {
 
 struct Coverage {
   std::map<FillKind, int> fill_counts;
+  int fired_fill_count = 0;  // Of the trigger orders that filled.
   int backlog_count = 0;
   int insurance_payment_count = 0;
 };
@@ -59,11 +60,19 @@ class ProfitSearch {
   }
 
  private:
+  [[nodiscard]] std::vector<Action> list_cancels(AccountId id) const {
+    std::vector<Action> actions{CancelAll{}};
+    const AccountInfo account = chain_.create_reader()->find_account(id).value();
+    for (const TriggerOrderInfo& order : account.trigger_orders)
+      actions.emplace_back(CancelTriggerOrder{order.client_order_id});
+    return actions;
+  }
+
   void finish_passes() {
     constexpr int kMaxBlockCount = 500;
     TestBlock block = flow_.generate_quiet_block();
     for (std::uint32_t account = 0; account < CollusionFlow::kAccountCount; ++account)
-      block.requests.push_back({.signer = make_key(account), .actions = {CancelAll{}}});
+      block.requests.push_back({.signer = make_key(account), .actions = list_cancels({account})});
     commit_block(block);
     // The first block may still apply funding for the cancelled orders.
     for (int count = 0; count < 2 || auditor_.has_backlog(); ++count) {
@@ -158,6 +167,8 @@ class ProfitSearch {
     for (const Event& event : events) {
       if (const auto* liquidation = std::get_if<AccountLiquidated>(&event))
         coverage_.insurance_payment_count += liquidation->insurance_payment > 0 ? 1 : 0;
+      if (const auto* order = std::get_if<OrderPlaced>(&event))
+        coverage_.fired_fill_count += order->action_index == kNoActionIndex && order->filled_quantity.value > 0 ? 1 : 0;
       if (const auto* fill = std::get_if<Fill>(&event)) {
         ++coverage_.fill_counts[fill->kind];
         const bool is_riskless =
@@ -203,6 +214,7 @@ void search_for_profit(const MarketConditions& conditions) {
   EXPECT_TRUE(coverage.fill_counts[FillKind::liquidation] > 0 || conditions.oracle_fault == OracleFault::retraction);
   EXPECT_TRUE(conditions.has_constant_prices() ||
               (coverage.fill_counts[FillKind::deleverage] > 0 && coverage.backlog_count > 0));
+  EXPECT_EQ(coverage.fired_fill_count > 0, conditions.has_trigger_orders);
   EXPECT_TRUE(!conditions.has_price_gaps || coverage.insurance_payment_count > 0);
   if (conditions.has_constant_prices() || conditions.has_foreseen_gap) {
     EXPECT_EQ(coverage.insurance_payment_count, 0) << "riskless profit: the fund paid";
@@ -235,6 +247,18 @@ TEST(SolvencyTest, GroupGainsNothingFromGapAfterSpike) {
 
 TEST(SolvencyTest, GroupGainsNothingFromFastOracleClocks) {
   search_for_profit({.has_staggered_gap = true, .oracle_fault = OracleFault::fast_clocks});
+}
+
+TEST(SolvencyTest, GroupGainsNothingFromTriggerOrdersBeforeForeseenGap) {
+  search_for_profit({.has_foreseen_gap = true, .has_trigger_orders = true});
+}
+
+TEST(SolvencyTest, HoldsWithTriggerOrdersUnderAllConditions) {
+  search_for_profit({.has_price_drift = true,
+                     .has_price_gaps = true,
+                     .has_oracle_outages = true,
+                     .has_outside_trades = true,
+                     .has_trigger_orders = true});
 }
 
 TEST(SolvencyTest, HoldsAcrossOracleOutages) { search_for_profit({.has_oracle_outages = true}); }

@@ -96,12 +96,14 @@ TEST_F(WorkBudgetTest, CancelAllsRemoveBoundedOrdersInOneBlockAndNoOtherOrderFil
 TEST_F(WorkBudgetTest, OrdersThatCancelAllInMarketLeavesNeverFillAndLaterOnesDo) {
   block_interval_ms_ = 1;
   place_asks(kMaker, 10, 1);
-  place_asks(kMaker, 2 * kRequestWork);
+  place_asks(kMaker, kFreeWork + (kRequestWork / 2) + kRequestWork);
   const std::vector<Event> events =
       execute_request(kMaker, {CancelAllInMarket{{0}}, make_order(0, Side::sell, kMarkPrice, 100)});
   EXPECT_EQ(select_events<CancelAllInMarketAccepted>(events).at(0).remaining_order_count, kRequestWork);
   chain_ = chain_->restore_snapshot(2);
   EXPECT_EQ(count_filled_lots(execute_request(0, {make_sweep(2, TimeInForce::immediate_or_cancel)})), 100);
+  block_.time_ms += 250;
+  execute_block();
   EXPECT_EQ(get_account(kMaker).open_order_count, 10);
 }
 

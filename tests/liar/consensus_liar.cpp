@@ -194,10 +194,18 @@ void ConsensusLiar::extend_fork(QuorumCertificate certificate) {
 }
 
 void ConsensusLiar::send_falsified(const Peers& peers, Vote vote) {
-  if (!context_.is_accomplice(vote.data.proposer) && context_.should_lie(Behavior::selective_votes)) return;
+  // A useless vote in place of each broadcast keeps this validator from counting as silent and losing its terms.
+  const auto simulate_activity = [&] {
+    if (peers.size() > 2) context_.outbox.send_to_peers(peers, context_.sign_vote({}));
+  };
+  if (!context_.is_accomplice(vote.data.proposer) && context_.should_lie(Behavior::selective_votes))
+    return simulate_activity();
   const auto behavior =
       context_.choose_behavior({Behavior::withheld_votes, Behavior::equivocating_votes, Behavior::false_state_hashes});
-  if (behavior == Behavior::withheld_votes) return;
+  if (behavior == Behavior::withheld_votes) {
+    if (context_.is_enabled(Behavior::stretched_terms)) simulate_activity();
+    return;
+  }
   if (behavior == Behavior::equivocating_votes) {
     VoteData data = vote.data;
     data.block_id.bytes[0] ^= 1U;

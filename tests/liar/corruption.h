@@ -12,7 +12,7 @@ void corrupt_value(T& value, sim::Random& random) {
     value = !value;
   } else if constexpr (std::is_integral_v<T>) {
     constexpr auto kMax = static_cast<std::uint64_t>(std::numeric_limits<T>::max());
-    const auto original = static_cast<std::uint64_t>(value);
+    const auto original = static_cast<std::uint64_t>(value);  // NOLINT(bugprone-signed-char-misuse): a number.
     value = static_cast<T>(random.draw_one_of<std::uint64_t>({0, original - 1, original + 1, 1'000'000'000, kMax}));
   } else if constexpr (std::is_enum_v<T>) {
     value = T{};

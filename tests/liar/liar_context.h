@@ -9,11 +9,20 @@ namespace furrow::liar {
 
 using Peers = std::vector<PeerIndex>;
 
+// A base class of LiarContext, so that it is constructed before the reference to it.
+struct EpochChain {
+  Chain epoch_chain;
+};
+
 // What all behaviors share: the undecorated outbox, the generator and the delayed tasks.
-class LiarContext : public ComponentContext {
+class LiarContext : public EpochChain, public ComponentContext {
  public:
   LiarContext(const ComponentContext& context, Options liar_options)
-      : ComponentContext{context}, options{std::move(liar_options)}, random{options.seed} {}
+      : EpochChain{context.chain},
+        ComponentContext{epoch_chain,    context.self,    context.signer,      context.verifier,
+                         context.outbox, context.metrics, context.random_seed, context.uplink_bytes_per_s},
+        options{std::move(liar_options)},
+        random{options.seed} {}
 
   [[nodiscard]] bool is_enabled(Behavior behavior) const;
   // Returns one of the enabled `candidates`, or nothing if this message is to be honest.

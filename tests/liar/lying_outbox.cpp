@@ -8,7 +8,9 @@
 #include "liar/data_liar.h"
 #include "liar/fixed_strategy.h"
 #include "liar/payload_liar.h"
+#include "liar/round_liar.h"
 #include "liar/timing_liar.h"
+#include "protocol/epoch_history.h"
 
 namespace furrow::liar {
 namespace {
@@ -25,11 +27,14 @@ class LyingOutbox final : public Outbox {
     if (const auto* committed = std::get_if<BlockCommitted>(std::get_if<ConsensusInput>(&envelope))) {
       context_.committed_time_ms = committed->header.time_ms;
     }
+    if (const auto* started = std::get_if<EpochStarted>(std::get_if<ConsensusInput>(&envelope)))
+      context_.epoch_chain = started->epochs->get_latest_chain();
     // The honest code would refuse the accomplices' blocks and its own.
     if (auto* required = std::get_if<RequiredBatches>(std::get_if<ConsensusInput>(&envelope)))
       return payload_liar_.set_required_batches(std::move(*required));
     if (strategy_ && !strategy_->intercept_envelope(envelope)) return;
     timing_liar_.observe_envelope(envelope);
+    if (!context_.is_enabled(Behavior::silence)) round_liar_.observe_envelope(envelope);
     consensus_liar_.intercept_envelope(envelope);
     if (data_liar_.intercept_envelope(envelope) && payload_liar_.intercept_envelope(envelope)) {
       context_.outbox.send_envelope(std::move(envelope));
@@ -42,6 +47,7 @@ class LyingOutbox final : public Outbox {
     if (context_.is_enabled(Behavior::silence)) return;
     Peers recipients{peers.begin(), peers.end()};
     if (strategy_ && !strategy_->intercept_peer_message(recipients, message)) return;
+    round_liar_.intercept_peer_message(recipients, message);
     timing_liar_.send_message(std::move(recipients), std::move(message));
   }
 
@@ -82,6 +88,7 @@ class LyingOutbox final : public Outbox {
   ConsensusLiar consensus_liar_{context_};
   DataLiar data_liar_{context_};
   PayloadLiar payload_liar_{context_};
+  RoundLiar round_liar_{context_};
   TimingLiar timing_liar_{context_, std::bind_front(&LyingOutbox::send_falsified, this)};
   std::jthread timer_thread_;
 };

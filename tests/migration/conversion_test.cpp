@@ -1,9 +1,11 @@
 #include <gmock/gmock.h>
 
+#include "crash_history.h"
+#include "exchange/arithmetic.h"
+#include "exchange/proven_state.h"
 #include "migration/import.h"
 #include "migration/legacy_rules.h"
 #include "migration/released_genesis.h"
-#include "random_history.h"
 #include "state/snapshot.h"
 
 namespace furrow::migration {
@@ -16,15 +18,13 @@ Chain make_upgraded_chain(RandomHistory& history) {
   return upgrade_chain(history.draw_genesis<ReleasedGenesis>());
 }
 
-Chain make_version3_chain(RandomHistory& history) { return Chain{history.draw_genesis<Genesis>()}; }
-
 // The rules versions of a history's genesis and of its last block.
 struct Versions {
   RulesVersion first;
   RulesVersion last;
 
   [[nodiscard]] auto get_chain_factory() const {
-    if (first == kStateLayoutRulesVersion) return &make_version3_chain;
+    if (first == v3::kVersion) return &make_upgraded_chain<v3::Genesis>;
     return first == v1::kVersion ? &make_upgraded_chain<v1::Genesis> : &make_upgraded_chain<v2::Genesis>;
   }
 };
@@ -54,6 +54,22 @@ TEST(LegacyRulesTest, ConversionToVersion3GivesTheHeadersOfItsRelease) {
   EXPECT_EQ(format_digest({2, 3}, 40), "91ef16288b525b2745cd35bb0a27a7724d635487ff2386ce52a2d8d3d435ab56");
 }
 
+TEST(LegacyRulesTest, Version4GivesTheHeadersOfItsRelease) {
+  EXPECT_EQ(format_digest({3, 4}, 200), "ca1968cb54941a76d4c65e8eb2a42c5a89a323655b098fa0eda6c15b9429d8c4");
+}
+
+TEST(LegacyRulesTest, ConversionToVersion4GivesTheHeadersOfItsRelease) {
+  EXPECT_EQ(format_digest({2, 4}, 40), "b8168549d0517816b2f823baf60f07c9e1f36811f89198fa06cf40c519987f48");
+}
+
+TEST(LegacyRulesTest, CrashOverSeveralBlocksGivesTheHeadersOfEachRelease) {
+  const Chain chain = upgrade_chain(make_crash_genesis<v3::Genesis>());
+  EXPECT_EQ(fmt::format("{}", digest_crash_history(chain, 3)),
+            "e8c8c3eb79c59800ad23654af16b94e2acc973286d2303651219d03e54ec608a");
+  EXPECT_EQ(fmt::format("{}", digest_crash_history(chain, 4)),
+            "0cfdda1da227831a1e46287c63509c0a3145856a6450e12f9cca23600e2b3d57");
+}
+
 // Run it with --gtest_also_run_disabled_tests after any change to src/migration.
 TEST(LegacyRulesTest, DISABLED_GiveTheHeadersOfTheReleasesOnManySeeds) {
   EXPECT_EQ(format_digest({1, 1}, 3'000), "bdb92ee0afc863ad54cbe612ce10d529381604cfd346cc1c358acd84776d5245");
@@ -61,6 +77,7 @@ TEST(LegacyRulesTest, DISABLED_GiveTheHeadersOfTheReleasesOnManySeeds) {
   EXPECT_EQ(format_digest({1, 2}, 1'000), "3e42af7a8d72588997ca178ec85e66575143e5a3b345355493e15dd9e392191a");
   EXPECT_EQ(format_digest({3, 3}, 3'000), "634263ec3dff75d4ea83197ee39ac065263eb9abf5acc1ae3fa6eee81661fe62");
   EXPECT_EQ(format_digest({2, 3}, 1'000), "d83fe9d464c90ca0dcdf7afdde98cc93284ccdf06b6d295277837765135a552b");
+  EXPECT_EQ(format_digest({3, 4}, 3'000), "a3aafc567007f2a7298dc58f571729fa143f9cf760554b7a32c1ca685ead842e");
 }
 
 FullBlock set_version(FullBlock full_block, RulesVersion version) {
@@ -143,6 +160,37 @@ void expect_written_down_balances(const exchange::ExchangeReader& converted, con
   EXPECT_TRUE(total_charge == 0 || (fund_after_deficits < 0 && totals.insurance_fund < totals.account_count));
 }
 
+TEST(Version4ConversionTest, CancelledOrdersThatAwaitRemovalCannotFill) {
+  using namespace exchange;
+  auto genesis = make_crash_genesis<v3::Genesis>();
+  genesis.exchange.is_initial_price_tradable = true;
+  genesis.exchange.limits.max_matches_per_order = genesis.exchange.limits.max_bulk_cancels_per_second = 1;
+  const Chain chain = upgrade_chain(genesis);
+  const execution::StubVerifier verifier;
+  Harness validator{chain, verifier};
+  const auto commit_request = [&](RulesVersion version, const PublicKey& signer, std::vector<Action> actions) {
+    const ExecutionHeader parent = validator.get_state()->get_header();
+    const UnixTimeMs time_ms = 1'800'000'000'000 + parent.height.value;
+    const Bytes request =
+        encode(RequestBody{.signer = signer, .expiry_ms = time_ms, .actions = std::move(actions)}, Signature{{1}});
+    const Block block{BlockContent{parent.height + 1, time_ms, 0, parent.height, parent.block_id, {{}}}};
+    validator.commit_block(
+        validator.execute_block(set_version({block, {Batch{BatchContent{.requests = encode(request)}}}}, version)));
+    return validator.get_state()->get_exchange().get_totals();
+  };
+  const PublicKey maker = RandomHistory::make_key(0);
+  const PublicKey taker = RandomHistory::make_key(1);
+  commit_request(4, genesis.exchange.bridge_key, {Deposit{maker, 1LL << 40U}, Deposit{taker, 1LL << 40U}});
+  std::vector<Action> orders(100);
+  for (std::uint64_t id = 0; id < orders.size(); ++id)
+    orders[id] = PlaceOrder{{0}, Side::sell, {100'000}, {1'000}, {id}};
+  commit_request(4, maker, orders);
+  ASSERT_GT(commit_request(4, maker, {CancelAllInMarket{}}).resting_order_count, 50);
+  const ExchangeTotals totals = commit_request(kRulesVersion, taker, {PlaceOrder{{0}, Side::buy, {100'000}, {1'000}}});
+  EXPECT_EQ(totals.last_order_id.value, orders.size() + 1);
+  EXPECT_EQ(totals.last_trade_id.value, 0);
+}
+
 // A validator that has committed the history of one seed.
 class ConversionTest : public testing::TestWithParam<std::tuple<Versions, std::uint64_t>> {
  protected:
@@ -186,7 +234,8 @@ class ConversionTest : public testing::TestWithParam<std::tuple<Versions, std::u
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ConversionTest,
-                         testing::Combine(testing::Values(Versions{1, 1}, Versions{1, 2}, Versions{2, 2}),
+                         testing::Combine(testing::Values(Versions{1, 1}, Versions{1, 2}, Versions{2, 2},
+                                                          Versions{2, 4}, Versions{3, 3}, Versions{3, 4}),
                                           testing::Range<std::uint64_t>(0, 8)),
                          [](const auto& info) {
                            const Versions versions = std::get<0>(info.param);
@@ -202,19 +251,43 @@ TEST_P(ConversionTest, KeepsEveryAccountPositionAndOrder) {
   for (std::uint32_t index = 0; index < manifest.chunks.size(); ++index) {
     ASSERT_TRUE(state::restore_chunk(old_store, manifest.chunks[index], snapshot->read_chunk(index)));
   }
-  const auto rules = make_legacy_rules(versions_.last, chain_, old_store, 3);
+  TaskRunner runner;
+  const auto rules = make_legacy_rules(versions_.last, chain_, old_store, 3, runner);
 
   state::Store store;
   exchange::Exchange converted{chain_.get_genesis().exchange, store, 4};
   store.open_layer();
   const StateRecords records = rules->export_state().exchange;
-  TaskRunner runner;
   import_records(converted, records, runner);
   store.seal_layer();
   store.promote_layer();
   const auto reader = converted.create_reader(store.create_view());
   expect_equal_exchanges(*reader, validator_.get_state()->get_exchange());
   expect_written_down_balances(*reader, validator_.get_state()->get_exchange(), records);
+}
+
+exchange::StateAnswer prove_answer(const Chain& chain, const CommittedState& state, const exchange::StateQuery& query) {
+  StateProofVerifier verifier{state.get_header().state_hash};
+  EXPECT_TRUE(verifier.add_part((*state.create_prover(query))->prove_part(0)));
+  return *evaluate_query(chain.get_genesis().exchange, verifier.get_pages(), query);
+}
+
+TEST_P(ConversionTest, ConvertedAndRestoredStatesHaveProofsWhileLaterBlocksAreHashed) {
+  EXPECT_EQ(validator_.get_state()->create_prover(exchange::TotalsQuery{}).error(), ProofRefusal::unsupported_rules);
+  const Height upgrade_height = get_tip().height;
+  validator_.commit_block(validator_.execute_block(draw_current_block(get_tip())));
+  std::ignore = validator_.execute_block(draw_current_block(get_tip()));
+  for (const SharedState& state : {validator_.get_state(), restore_peer()->get_state()}) {
+    for (exchange::AccountId id{0}; const auto account = state->get_exchange().find_account(id); ++id.value) {
+      exchange::AccountQuery query{account->owner};
+      EXPECT_EQ(std::get<exchange::AccountAnswer>(prove_answer(chain_, *state, query)).account, account);
+      query.key.bytes.back() ^= 1U;
+      EXPECT_EQ(std::get<exchange::AccountAnswer>(prove_answer(chain_, *state, query)).account, std::nullopt);
+    }
+    const exchange::MarketQuery query{exchange::MarketId{0}};
+    const auto market = std::get<exchange::MarketAnswer>(prove_answer(chain_, *state, query));
+    EXPECT_GE(std::min(market.last_trade_height, market.last_price_height), upgrade_height);
+  }
 }
 
 TEST_P(ConversionTest, SnapshotOfEitherVersionLeadsToTheSameHeaders) {
@@ -248,12 +321,12 @@ TEST_P(ConversionTest, DiscardedConversionLeavesNoTrace) {
 TEST_P(ConversionTest, ForksBetweenAllVersionsLeaveNoTrace) {
   const auto peer = restore_peer();
   const auto draw_block = [&](const ExecutionHeader& parent, RulesVersion version) {
-    return set_version(history_.draw_block(parent), version);
+    return set_version(history_.draw_block(parent), std::max(version, versions_.last));
   };
   validator_.execute_block(draw_block(validator_.execute_block(draw_block(get_tip(), v2::kVersion)), kRulesVersion));
   validator_.execute_block(draw_block(get_tip(), kRulesVersion));
   std::vector<FullBlock> blocks{history_.draw_block(get_tip())};
-  for (const RulesVersion version : {v2::kVersion, kStateLayoutRulesVersion, kRulesVersion})
+  for (const RulesVersion version : {2U, 3U, 4U, kRulesVersion})
     blocks.push_back(draw_block(validator_.execute_block(blocks.back()), version));
   const ExecutionHeader header = validator_.execute_block(blocks.back());
   for (const FullBlock& block : blocks) commit_on_both(*peer, block);

@@ -1,11 +1,11 @@
-#include "migration/ledger.h"
+#include "v2/ledger.h"
 
 #include <gtest/gtest.h>
 
 #include "common/codec.h"
 #include "crypto/sha256.h"
 
-namespace furrow::migration {
+namespace furrow::frozen::rules {
 namespace {
 
 // The random histories have too few accounts to fill a group of the scan.
@@ -48,4 +48,4 @@ TEST(LedgerTest, ScanFindsExactlyTheAccountsBelowTheirMaintenanceMargin) {
 }
 
 }  // namespace
-}  // namespace furrow::migration
+}  // namespace furrow::frozen::rules

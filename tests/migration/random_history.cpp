@@ -96,6 +96,10 @@ Bytes RandomHistory::draw_entry(RequestBody body) {
     return entries_[entries_.size() - 1 - draw_below(kRepeatWindow)];
   body.expiry_ms = draw_time();
   if (version_ > 2) body.nonce = (0xC5ULL << 56U) + draw_below(1'000);  // Version 4 gives these nonces a meaning.
+  if (version_ > 3) {  // Either tag, two sessions, and numbers that roughly ascend.
+    body.nonce = (body.nonce & 0xFF00'0000'0000'007F) + entries_.size() + (draw_chance(80) ? 1ULL << 56U : 0);
+    body.nonce += draw_below(2) << 32U;
+  }
   Bytes& entry = entries_.emplace_back(encode(body, draw_chance(2) ? Signature{} : Signature{{1}}));
   if (draw_chance(1)) entry.pop_back();
   return entry;

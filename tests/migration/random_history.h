@@ -4,7 +4,7 @@
 
 #include "execution_harness/harness.h"
 
-// This file and its implementation also compile against releases 0.1.0 to 0.3.0, which define the expected
+// This file and its implementation also compile against releases 0.1.0 to 0.4.0, which define the expected
 // results. See print_released_digest.
 namespace furrow::migration {
 

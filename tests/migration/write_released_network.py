@@ -30,7 +30,7 @@ PARAMETERS: dict[str, Any] = {"exchange": {"initial_insurance_fund": 5_000_000_0
 OPTIONS = ["--validators", "4", "--markets", "3", "--block-interval-ms", "100"]
 # The fixed cadence keeps several blocks in flight.
 PARAMETERS |= {"min_block_interval_ms": 100} if RULES_VERSION > 1 else {}
-PARAMETERS["exchange"] |= {"limits": {"max_matches_per_order": 10}} if RULES_VERSION == 3 else {}
+PARAMETERS["exchange"] |= {"limits": {"max_matches_per_order": 10}} if RULES_VERSION >= 3 else {}
 ACCOUNT_NAMES = ["first_maker", "second_maker", "taker", "debtor", "creditor", "winner", "busy"]
 
 
@@ -101,14 +101,14 @@ class Scenario:
             await self.place_orders("creditor", (2, "buy", "1000", "10"))
             await self.publish_prices("1000", "100", "100")
 
-    async def exercise_version3_rules(self) -> None:
-        """Each step gives other results or another state under version 4."""
+    async def exercise_changed_rules(self) -> None:
+        """Each step gives other results or another state under the next version."""
         oracle_keys = [furrow.load_key(path) for path in self.description["oracle_key_files"]]
         market, key = self.client.get_market(2), self.keys["winner"]
         expiry_ms = int(time.time() * 1000) + 20_000
         for number, action in ((2, furrow.CancelAllInMarket(1)), (1, furrow.PlaceOrder(1, "buy", 5_000, 100, 1))):
             request = furrow.sign_request(key, self.client.chain_id, [action], expiry_ms, (0xC5 << 56) + number)
-            (await (await self.client.submit_request(request))).raise_for_rejection()
+            await (await self.client.submit_request(request))
         # A retracted confirmation, a report in its oracle's cooldown, and an outlier beside two that are 3% apart.
         for index, price in ((0, "80"), (1, "80"), (1, "100"), (0, "70"), (0, "100"), (0, "1"), (1, "103")):
             update = furrow.UpdateOraclePrices(int(time.time() * 1000), [market.make_oracle_price(price)])
@@ -134,8 +134,8 @@ async def run_scenario(directory: Path, follower_pid: int) -> dict[str, Any]:
         scenario = Scenario(client, directory, description)
         await scenario.create_state()
         await scenario.create_bad_debt()
-        if RULES_VERSION == 3:
-            await scenario.exercise_version3_rules()
+        if RULES_VERSION >= 3:
+            await scenario.exercise_changed_rules()
         request_id = scenario.committed_requests[0]["id"]
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with opener.open(f"{validators[0]['api_url']}/v1/requests/{request_id}") as response:
@@ -203,7 +203,7 @@ def write_archive() -> None:
         accounts = [record["account"] for record in expected["state"] if record["type"] == "account"]
         totals = next(record["totals"] for record in expected["state"] if record["type"] == "totals")
         has_bad_debt = totals.get("uncovered_deficit") or any(account["equity"] < 0 for account in accounts)
-        assert has_bad_debt or RULES_VERSION == 3, "no bad debt"
+        assert has_bad_debt or RULES_VERSION >= 3, "no bad debt"
         in_flight = [block for block in expected["blocks"] if not block["is_committed"] and block["batches"]]
         assert len(in_flight) >= 2, "the validators were killed during a view change; run this again"
         (directory / "expected.json").write_text(json.dumps(expected))

@@ -13,6 +13,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+PYTEST_DETECTOR = "pytest"
+PROCESS_TEST_TARGETS = {"furrow", "furrow-client-driver"}
 
 
 @dataclass(frozen=True)
@@ -31,6 +33,8 @@ def load_bugs() -> list[Bug]:
     for name, table in tables.items():
         if "test" in table:
             detector = [f"tests/{table.get('program', 'sim_test')}", f"--gtest_filter={table['test']}"]
+        elif "process_test" in table:
+            detector = [PYTEST_DETECTOR, f"tests/process/{table['process_test']}"]
         else:
             detector = ["furrow-sim", *table["seeds"].split()]
         bugs.append(Bug(name, table["edits"], detector, table.get("expected", r"\[  FAILED  \]")))
@@ -50,7 +54,10 @@ def mutate_sources(bug: Bug, root: Path) -> dict[Path, str]:
 
 
 def build_detectors(bugs: list[Bug], root: Path, job_count: int) -> None:
-    targets = ["--target", *sorted({Path(bug.detector[0]).name for bug in bugs})]
+    names = {Path(bug.detector[0]).name for bug in bugs}
+    if PYTEST_DETECTOR in names:
+        names = names - {PYTEST_DETECTOR} | PROCESS_TEST_TARGETS
+    targets = ["--target", *sorted(names)]
     command = ["cmake", "--build", "build/release", "--parallel", str(job_count), *targets]
     result = subprocess.run(command, cwd=root, capture_output=True, text=True, check=False)
     if result.returncode != 0:
@@ -61,6 +68,8 @@ def run_detector(bug: Bug, root: Path, job_count: int) -> subprocess.CompletedPr
     command = [str(root / "build/release" / bug.detector[0]), *bug.detector[1:]]
     if bug.detector[0] == "furrow-sim":
         command.append(f"--jobs={job_count}")
+    elif bug.detector[0] == PYTEST_DETECTOR:
+        command = [sys.executable, "-m", "pytest", "--tb=line", "--show-capture=no", str(root / bug.detector[1])]
     return subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
 
 

@@ -1,13 +1,16 @@
 """Fixtures for tests that run real `furrow` processes. The environment variable FURROW_BINARY overrides the binary."""
 
+import asyncio
+import threading
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import AsyncExitStack, ExitStack
 from pathlib import Path
 
 import pytest
 
 import furrow
-from localnet import Localnet
+from browser_support import start_browser
+from localnet import TIMEOUT_S, Localnet, build_preload_environment
 from python_client_support import create_funded_keys, list_endpoints
 
 
@@ -40,7 +43,7 @@ def shared_localnet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Localn
 
 @pytest.fixture(scope="module")
 def unused_keys(shared_localnet: Localnet) -> list[furrow.Key]:
-    return create_funded_keys(shared_localnet, 64)
+    return create_funded_keys(shared_localnet, 128)
 
 
 @pytest.fixture
@@ -53,3 +56,46 @@ def key(unused_keys: list[furrow.Key]) -> furrow.Key:
 def client(shared_localnet: Localnet, key: furrow.Key) -> Iterator[furrow.BlockingClient]:
     with furrow.BlockingClient(list_endpoints(shared_localnet), shared_localnet.genesis_file, key) as client:
         yield client
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with start_browser() as driver:
+        yield driver
+
+
+@pytest.fixture
+def start_proxy(shared_localnet):
+    """Returns a function that serves a Proxy of validator `index` on another thread, and returns its URL."""
+    loop, stack = asyncio.new_event_loop(), AsyncExitStack()
+    thread = threading.Thread(target=loop.run_forever, daemon=True)
+    thread.start()
+
+    def start(proxy, index=0):
+        context = proxy.serve_upstream(shared_localnet.validators[index].api_url)
+        asyncio.run_coroutine_threadsafe(stack.enter_async_context(context), loop).result(TIMEOUT_S)
+        return proxy.url
+
+    yield start
+    asyncio.run_coroutine_threadsafe(stack.aclose(), loop).result(TIMEOUT_S)
+    loop.call_soon_threadsafe(loop.stop)
+    thread.join()
+    loop.close()
+
+
+@pytest.fixture
+def key_file(shared_localnet, tmp_path):
+    key_file = shared_localnet.create_funded_key(tmp_path.name, "10000")
+    shared_localnet.wait_until_ready(max(node.get_committed_height() for node in shared_localnet.validators))
+    return key_file
+
+
+@pytest.fixture
+def offset_files(shared_localnet, tmp_path, monkeypatch):
+    """Preloads data/system_faults.c into later commands, not the validators. Returns its files by clock name."""
+    for name, value in build_preload_environment(tmp_path).items():
+        monkeypatch.setenv(name, value)
+    files = {clock: tmp_path / clock for clock in ("REALTIME", "BOOTTIME")}
+    for clock, path in files.items():
+        monkeypatch.setenv(f"{clock}_OFFSET_FILE", str(path))
+    return files

@@ -38,6 +38,7 @@ class ExitCode(IntEnum):
     STORAGE_FAILURE = 5
     VERIFICATION_FAILURE = 7
     REQUEST_REJECTED = 8
+    UNCONFIRMED_ANSWER = 9
 
 
 def wait_until(get_value: Callable[[], T | None], description: str, timeout_s: float = TIMEOUT_S) -> T:

@@ -57,6 +57,17 @@ def decode_request(chain_id: bytes, encoded: bytes) -> furrow.Request:
     return furrow.Request(compute_digest(REQUEST_DOMAIN, chain_id + body)[:16] + expiry_ms.to_bytes(8, "big"), encoded)
 
 
+async def release_request(localnet, request):
+    """Submits `request` as a validator that has kept it would. Returns the type of its final status, or the refusal."""
+    # A node can report a result before its own state has that block.
+    height = max(validator.get_committed_height() for validator in localnet.validators)
+    await asyncio.to_thread(localnet.validators[0].wait_until_ready, height + 1)
+    url = localnet.validators[0].api_url + "/v1/requests?wait=true"
+    async with aiohttp.request("POST", url, json=request.encoded.hex()) as response:
+        status = await response.json()
+    return status.get("code", status["type"])
+
+
 def make_trade(client: furrow.BlockingClient, taker: furrow.Key, market_index: int) -> furrow.Result:
     market = client.get_market(market_index)
     client.execute_actions(market.make_order("sell", "1000", "1"))

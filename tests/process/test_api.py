@@ -60,10 +60,21 @@ class Trader:
         }
 
 
+def resolve_reference(value: dict[str, Any]) -> dict[str, Any]:
+    if "$ref" not in value:
+        return value
+    *_, section, name = value["$ref"].split("/")
+    return SPECIFICATION["components"][section][name]
+
+
+def index_parameters(operation: dict[str, Any]) -> dict[str, Any]:
+    return {parameter["name"]: parameter for parameter in map(resolve_reference, operation.get("parameters", []))}
+
+
 def call_operation(validator: Validator, path: str, body: Any = None, **values: Any) -> tuple[int, Any]:
     """Calls the operation at `path` with the parameters `values`, and validates the input and the response."""
     operation = SPECIFICATION["paths"][path]["get" if body is None else "post"]
-    parameters = {parameter["name"]: parameter for parameter in operation.get("parameters", [])}
+    parameters = index_parameters(operation)
     query = [f"{name}={str(value).lower()}" for name, value in values.items() if parameters[name]["in"] == "query"]
     if body is not None:
         validate_value(body, operation["requestBody"]["content"]["application/json"]["schema"])
@@ -75,7 +86,7 @@ def call_operation(validator: Validator, path: str, body: Any = None, **values: 
         response = error
     with response:
         result = json.load(response)
-    description = operation["responses"].get(str(response.status), SPECIFICATION["components"]["responses"]["Refused"])
+    description = resolve_reference(operation["responses"].get(str(response.status), operation["responses"]["default"]))
     validate_value(result, description["content"][response.headers["Content-Type"]]["schema"])
     return response.status, result
 
@@ -115,13 +126,14 @@ def test_every_operation_matches_the_specification(shared_localnet, maker):
     assert filled["receipts"][0]["events"][0]["type"] == "fill"
 
     values = {
-        **{"request_id": request_id, "key": maker.public_key, "client_order_id": large_id, "market": 0},
+        **{"request_id": filled["request_ids"][0], "key": maker.public_key, "client_order_id": large_id, "market": 0},
         **{"order_id": order["order_id"], "height": filled["height"], "depth": 5, "limit": 5, "proofs": True},
+        **{"min_height": filled["height"], "id": order["account"]["id"]},
     }
     results = {}
     for path, operations in SPECIFICATION["paths"].items():
         if operation := operations.get("get"):
-            names = {parameter["name"] for parameter in operation.get("parameters", [])} & values.keys()
+            names = index_parameters(operation).keys() & values.keys()
             status, results[path] = call_operation(validator, path, **{name: values[name] for name in names})
             assert status == 200, results[path]
     assert results["/v1/orders/{order_id}"]["resting_quantity"] == 3
@@ -150,10 +162,13 @@ def test_websocket_frames_match_the_specification(shared_localnet, maker):
         async with aiohttp.ClientSession() as session, session.ws_connect(url) as socket:
             await send_frame(socket, type="configure", finality_interval_ms=100, omit_repeated_signatures=True)
             account_stream = {"type": "account", "key": maker.public_key}
-            for stream in (account_stream, {"type": "book", "market": 1}, {"type": "prices"}):
+            state_stream = {"type": "state", "query": {"type": "book", "market": 1}}
+            for stream in (account_stream, {"type": "book", "market": 1}, {"type": "prices"}, state_stream):
                 await send_frame(socket, type="subscribe", stream=stream, send_pending_results=True)
                 while (await receive_frame(socket))["type"] != "subscribed":
                     pass
+            while (await receive_frame(socket))["type"] != "state":
+                pass
             await send_frame(socket, type="submit", requests=[maker.sign_order(3, market=1)], send_pending_results=True)
             frame_types = set()
             while not ((frame := await receive_frame(socket))["type"] == "stream" and frame["book_changes"]):
@@ -189,6 +204,24 @@ def test_resumed_validator_presents_no_old_state(localnet):
         response = json.load(connection.getresponse())
     assert response.get("code") in ("syncing", "no_quorum") or response["height"] >= height
     wait_until(lambda: paused.try_fetch_json("/v1/markets/0/book"), "the validator answers again")
+
+
+def test_validator_that_lacks_a_committed_order_does_not_deny_it(localnet):
+    paused, running = localnet.validators[:2]
+    trader = Trader(localnet, "trader")
+    with contextlib.closing(
+        http.client.HTTPConnection(paused.api_url.removeprefix("http://"), timeout=TIMEOUT_S)
+    ) as connection:
+        for client_order_id in range(1, 6):
+            paused.pause_process()
+            wait_until(paused.is_paused, "the validator is paused")
+            _, result = call_operation(running, "/v1/requests", trader.sign_order(client_order_id), wait=True)
+            assert result["status"] == "committed"
+            connection.request("GET", f"/v1/accounts/{trader.public_key}/orders/{client_order_id}")
+            paused.resume_process()
+            response = json.load(connection.getresponse())
+            assert response["status"] == "open" or response["retry_after_ms"] > 0
+            paused.wait_until_ready(result["height"])
 
 
 def test_validator_whose_only_peer_hides_commits_presents_no_old_state(localnet):

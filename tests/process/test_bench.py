@@ -48,6 +48,17 @@ def test_bench_starts_localnet_and_reports_contract_fields(tmp_path: Path) -> No
     assert record_kinds >= {0, 1, 2}
 
 
+def test_default_flow_runs_on_the_preload_of_the_plain_flow(localnet: Localnet) -> None:
+    plain, default = (
+        json.loads(localnet.run_client("bench", "--duration-s", 1, option).stdout)
+        for option in ("--plain-flow", "--skip-preload")
+    )
+    assert not {"session_advanced", "order_replaced"} & plain["events_per_order"].keys()
+    assert default["events_per_order"]["session_advanced"] == 1
+    assert default["events_per_order"]["order_replaced"] > 0
+    assert "unknown_account" not in default["refusals"]
+
+
 def test_uneven_load_commits_with_stream_readers(localnet: Localnet, tmp_path: Path) -> None:
     localnet.run_client(
         *("bench", "--rate", 1000, "--burst-factor", 4, "--large-request-share", 0.05, "--price-swing-ticks", 30),

@@ -2,21 +2,22 @@
 
 import asyncio
 import copy
+import queue
 import random
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 
 import furrow
 from furrow import frames
-from furrow.requests import REQUEST_BODY_CODEC
-from localnet import Localnet, make_command
+from localnet import TIMEOUT_S, Localnet
 from python_client_support import (
     Proxy,
     create_funded_keys,
     list_endpoints,
+    release_request,
     run_async,
     run_behind_proxy,
     wait_for_condition,
@@ -29,15 +30,20 @@ def make_bid(client_order_id):
     return furrow.PlaceOrder(0, "buy", 99_000, 200, client_order_id)
 
 
-@pytest.mark.parametrize("cancel", [furrow.CancelAll(), furrow.CancelAllInMarket(0)], ids=repr)
-def test_order_that_arrives_after_its_cancel_is_rejected(localnet: Localnet, cancel) -> None:
-    (key,) = create_funded_keys(localnet, 1)
-    with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key, SETTINGS) as client:
-        delayed_order, cancel_request = (copy.copy(client.sign_actions(action)) for action in (make_bid(1), cancel))
-        client.submit_request(cancel_request).result().raise_for_rejection()
-        with pytest.raises(furrow.ActionRejectedError, match="already_cancelled"):
-            client.submit_request(delayed_order).result().raise_for_rejection()
-        client.execute_actions(make_bid(2)).raise_for_rejection()
+def test_batch_that_arrives_in_reverse_executes_in_order(shared_localnet, client):
+    expiry_ms = time.time_ns() // 10**6 + 30_000
+    requests = client.sign_batch([make_bid(1)], [furrow.CancelAll()], [make_bid(2)], expiry_ms=expiry_ms)
+    with ExitStack() as stack:
+        futures = []
+        for request in reversed(requests):
+            relay = stack.enter_context(furrow.BlockingClient(list_endpoints(shared_localnet), client.genesis))
+            updates = queue.SimpleQueue()
+            futures.append(relay.submit_request(copy.copy(request), updates.put))
+            updates.get(timeout=TIMEOUT_S)
+        for future in futures:
+            future.result(TIMEOUT_S).raise_for_rejection()
+    shared_localnet.wait_until_ready(futures[0].result().height)
+    assert [order.client_order_id for order in client.fetch_open_orders()] == [2]
 
 
 def test_order_that_is_signed_before_but_submitted_after_a_cancel_rests(localnet: Localnet) -> None:
@@ -99,34 +105,13 @@ def test_no_order_is_placed_after_a_later_cancel_in_a_random_arrival_order(local
 
     outcomes = run_behind_proxy(localnet, key, ReorderingProxy(lambda: generator.random() / 20), send_requests)
     events = [outcome.events[-1] if isinstance(outcome, furrow.Result) else None for outcome in outcomes]
-    assert all(event for action, event in zip(actions, events, strict=True) if type(action) is not furrow.PlaceOrder)
-    for index, event in enumerate(events):
-        if isinstance(event, furrow.OrderPlaced):
-            cancels = [furrow.CancelAll(), furrow.CancelAllInMarket(event.market), furrow.CancelOrder(index)]
-            for action, later_event in zip(actions[index:], events[index:], strict=True):
-                assert action not in cancels or later_event.account.sequence > event.account.sequence
-
-
-def test_cancel_command_covers_the_order_of_an_interrupted_command(localnet: Localnet) -> None:
-    key_file = localnet.create_funded_key("trader")
-    key, proxy = furrow.load_key(key_file), ReorderingProxy(lambda: 3_600)
-
-    async def interrupt_and_cancel(client):
-        options = ("--genesis", localnet.genesis_file, "--endpoints", proxy.url, "--key", key_file)
-        order = ("--side", "buy", "--price", "990", "--quantity", "1", "--lifetime-ms", 50_000)
-        with subprocess.Popen(make_command("order", "place", *options, *order)) as process:
-            try:
-                await wait_for_condition(lambda: proxy.requests)
-            finally:
-                process.kill()
-        localnet.run_client("order", "cancel", "--all", "--key", key_file)
-        body = REQUEST_BODY_CODEC.decode_value(proxy.requests[0][:-64])
-        proxy.draw_delay_s = lambda: 0
-        request = furrow.sign_request(key, client.chain_id, body.actions, body.expiry_ms, body.nonce)
-        return await (await client.submit_request(request))
-
-    with pytest.raises(furrow.ActionRejectedError, match="already_cancelled"):
-        run_behind_proxy(localnet, key, proxy, interrupt_and_cancel).raise_for_rejection()
+    indexes = sorted(
+        (index for index, event in enumerate(events) if event), key=lambda index: events[index].account.sequence
+    )
+    assert indexes == sorted(indexes)
+    for index, action in enumerate(actions):
+        if type(action) is not furrow.PlaceOrder:
+            assert actions[min(entry for entry in indexes if entry >= index)] in (action, furrow.CancelAll())
 
 
 @pytest.mark.parametrize(
@@ -150,7 +135,7 @@ def test_cancel_that_was_signed_in_advance_covers_an_order_that_is_sent_before_i
     if signer == "own_nonce":
         cancel = furrow.sign_request(key, client.chain_id, cancel.actions, cancel.expiry_ms, 7)
     if signer != "same_client":
-        assert cancel.encoded  # This read fixes its nonce.
+        assert cancel.encoded  # This read exports it.
     order = client.sign_actions(make_bid(1), expiry_ms=cancel.expiry_ms + 5000)
 
     class WithholdingProxy(Proxy):
@@ -161,12 +146,11 @@ def test_cancel_that_was_signed_in_advance_covers_an_order_that_is_sent_before_i
 
     async def send_requests(sender):
         (await sender.submit_request(order)).cancel()
+        await wait_for_condition(lambda: order.may_be_held)
         await (await sender.submit_request(cancel))
 
     run_behind_proxy(shared_localnet, key, WithholdingProxy(), send_requests, honest_endpoint_count=0)
-    # This stands for the validator's release of its copy.
-    with pytest.raises(furrow.ActionRejectedError, match="already_cancelled"):
-        client.submit_request(order).result().raise_for_rejection()
+    assert run_async(release_request(shared_localnet, order)) == "superseded"
 
 
 def test_cancel_that_was_signed_in_advance_cancels_later_orders_through_another_client(shared_localnet, client, key):

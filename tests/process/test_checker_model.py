@@ -14,6 +14,7 @@ import pytest
 from nacl.bindings import crypto_core_ed25519_add, crypto_scalarmult_ed25519_base_noclamp
 from nacl.signing import SigningKey
 
+from governance import Operators
 from localnet import TIMEOUT_S, Localnet
 from tools.checker.cluster import Cluster
 from tools.checker.codec import Record, encode
@@ -38,6 +39,7 @@ LIMITS = {
     "max_bulk_cancels_per_second": 30,
     "max_liquidation_steps_per_second": 24,
     "max_deposit_ids": 20,
+    "max_sessions": 30,
 }
 RESOURCE_PRICES = {
     "entry_fee_micros": 30_000,
@@ -65,17 +67,12 @@ class RandomTrader:
         self.last_order_id = 0
 
     def send_request(
-        self, key: SigningKey, actions: list[Record], owner: SigningKey | None = None, number: int | None = None
+        self, key: SigningKey, actions: list[Record], owner: SigningKey | None = None, nonce: int | None = None
     ) -> None:
-        nonce = self.random.getrandbits(64)
-        if number is not None:
-            nonce = (0xC6 << 56) + number
-        elif nonce % 4 == 0:  # One of three sessions, whose request numbers mostly ascend.
-            nonce = (0xC5 + (nonce % 7 < 3) << 56) + (nonce % 3 << 32) + self.last_order_id + nonce % 101
         body = {
             "signer": bytes(key.verify_key),
             "owner": owner and bytes(owner.verify_key),
-            "nonce": nonce,
+            "nonce": self.random.getrandbits(63) if nonce is None else nonce,
             "expiry_ms": int(time.time() * 1000) + self.random.randint(500, 1500),
             "actions": actions,
         }
@@ -94,7 +91,7 @@ class RandomTrader:
         choice, draw_integer = self.random.choice, self.random.randint
         market = self.random.randrange(MARKET_COUNT)
         deadline_ms = int(time.time() * 1000) + draw_integer(0, 600)
-        return {
+        fields = {
             "type": action_type,
             "market": self.draw_value(market, MARKET_COUNT),
             "side": choice(("buy", "sell")),
@@ -106,15 +103,36 @@ class RandomTrader:
             "good_till_ms": choice((0, 0, deadline_ms)),
             "order_id": max(0, self.last_order_id - draw_integer(0, 20)),
             "deadline_ms": choice((0, deadline_ms)),
-            "recipient": bytes(choice(self.owners).verify_key),
+            "recipient": bytes(choice(self.owners).verify_key) if self.draw_value(1, 0) else self.random.randbytes(32),
+            "loss_limit_ppm": choice((0, 5_000, 100_000, 10**6, 10**6 + 1)),
             "amount": self.draw_value(draw_integer(1, 400_000), 0, -1, 2**63 - 1),
             "deposit_id": self.last_order_id + draw_integer(0, 30),
+            "number": self.last_order_id + draw_integer(0, 100),
+            "after": choice((0, 0, self.last_order_id)),
             "trade_key": bytes(choice(self.trade_keys).verify_key),
             "publish_time_ms": self.draw_value(int(time.time() * 1000), 0, 2**60),
             "prices": [
                 {"market": self.draw_value(index, MARKET_COUNT), "price": self.draw_value(price + market, 0)}
                 for index, price in enumerate(self.prices * self.draw_value(1, 2))
             ],
+        }
+        if action_type == "WithdrawTo":
+            fields["destination"] = bytes(choice((0, 1, 20, 64, 65)))
+        elif action_type == "PlaceTriggerOrder":
+            fields |= self.make_exit(market, choice((0, 1))) | {"is_reduce_only": choice((False, True))}
+            fields["quantity"] = choice((None, fields["quantity"], fields["quantity"]))
+        elif action_type == "PlaceBracketOrder":
+            fields["exits"] = [self.make_exit(market, kind) for kind in choice(((0, 1), (1, 0), (0,), (1,), (0, 0)))]
+        return fields
+
+    def make_exit(self, market: int, kind: int) -> Record:
+        price = self.prices[market] * self.random.choice((90, 97, 99, 101, 103, 110)) // 100
+        return {
+            "kind": kind,
+            "trigger_price": self.draw_value(price, 0),
+            "client_order_id": self.random.randint(1, 60),
+            "limit_price": self.random.choice((None, None, price)),
+            "max_slippage_ppm": self.draw_value(self.random.choice((0, 20_000, 500_000)), 10**6),
         }
 
     def run_round(self) -> None:
@@ -132,10 +150,13 @@ class RandomTrader:
             names = self.random.choices(action_types, weights, k=self.random.choice((1, 1, 2, 12)))
             actions = [self.make_action(name) for name in names]
             owner = self.random.choice(self.owners)
+            nonce = self.random.choice((0, 1, 2, None, None, None, None))
+            if nonce is not None:
+                actions = [*actions[self.draw_value(0, 12) :], self.make_action("Sequence")]
             if self.random.random() < 0.2:
-                self.send_request(self.random.choice(self.trade_keys), actions, owner)
+                self.send_request(self.random.choice(self.trade_keys), actions, owner, nonce)
             else:
-                self.send_request(owner, actions)
+                self.send_request(owner, actions, None, nonce)
 
 
 def test_model_agrees_on_random_actions(start_localnet: Callable[..., Localnet], tmp_path: Path) -> None:
@@ -162,10 +183,97 @@ def test_model_agrees_on_random_actions(start_localnet: Callable[..., Localnet],
     assert summary.counters["chain_liquidations"] > 0
 
 
-def test_model_agrees_on_late_requests_of_several_keys(start_localnet: Callable[..., Localnet], tmp_path: Path) -> None:
+def draw_change(generator: random.Random, symbols: list[str]) -> Record:
+    rate_ppm = generator.choice((20_000, 100_000))
+    members = {"initial_margin_ppm": 100_000 + rate_ppm, "maintenance_margin_ppm": rate_ppm, "price_band_ppm": rate_ppm}
+    choices = [members, members, {"is_halted": True}, {"delisting_time_ms": 10**12}, {"delisting_time_ms": 2**46}]
+    reopening = {"is_halted": False, "delisting_time_ms": 0}
+    return {"update_markets": [{"symbol": symbol, **reopening, **generator.choice(choices)} for symbol in symbols]}
+
+
+def test_model_agrees_on_changes_of_markets(start_localnet: Callable[..., Localnet], tmp_path: Path) -> None:
+    parameters_file = tmp_path / "parameters.json"
+    limits = {"max_bulk_cancels_per_second": 30, "max_liquidation_steps_per_second": 24}
+    exchange = {"limits": limits, "resource_prices": RESOURCE_PRICES, "funding_interval_ms": 1500}
+    parameters_file.write_text(json.dumps({"exchange": exchange}))
+    localnet = start_localnet("--parameters", parameters_file, market_count=MARKET_COUNT - 1)
+    trader, operators, observer = RandomTrader(localnet, seed=1), Operators(localnet), localnet.validators[0]
+    operators.apply_change({"add_markets": [{"symbol": "M2-PERP"}]})
+    for index in range(ROUND_COUNT // 2):
+        trader.run_round()
+        observer.wait_until_ready(observer.get_committed_height() + 1)
+        if index % 5 == 4:
+            operators.apply_change(draw_change(trader.random, [f"M{market}-PERP" for market in range(MARKET_COUNT)]))
+
+    summary = summarize_chain(Cluster(trader.chain, [validator.api_url for validator in localnet.validators], set()), 2)
+    assert dict(summary.examples) == {}
+    assert summary.counters["chain_fills"] > 0
+
+
+def test_model_agrees_on_closes_and_loss_budgets(start_localnet: Callable[..., Localnet], tmp_path: Path) -> None:
+    parameters_file = tmp_path / "parameters.json"
+    prices = RESOURCE_PRICES | {"min_notional_micros": 700_000}
+    exchange = {"limits": {"max_orders_per_account": 4}, "resource_prices": prices}
+    parameters_file.write_text(json.dumps({"exchange": exchange}))
+    localnet = start_localnet("--parameters", parameters_file, market_count=MARKET_COUNT)
+    trader, observer = RandomTrader(localnet, seed=1), localnet.validators[0]
+    owners, choice = trader.owners, trader.random.choice
+    del trader.trade_keys[1:]
+    deposits = [{"type": "Deposit", "recipient": bytes(key.verify_key), "amount": 250_000} for key in owners]
+    trader.send_request(trader.bridge_key, deposits)
+    names, weights = (
+        ("PlaceOrder", "ReplaceOrder", "CancelAll", "AddTradeKey", "SetTradeKeyLossLimit"),
+        (30, 20, 1, 1, 1),
+    )
+    for index in range(1_200):
+        if index % REQUESTS_PER_ROUND == 0:
+            observer.wait_until_ready(observer.get_committed_height() + 1)
+        actions = [
+            trader.make_action(name) | {"market": 0, "quantity": 5 * choice((1, 1, 2, 3, 4, 8))}
+            for name in trader.random.choices(names, weights, k=6)
+        ]
+        owner = choice(owners)
+        trader.send_request(choice((owner, *trader.trade_keys)), actions, owner)
+
+    summary = summarize_chain(Cluster(trader.chain, [validator.api_url for validator in localnet.validators], set()), 2)
+    assert dict(summary.examples) == {}
+    assert summary.counters["chain_fills"] > 100
+
+
+def test_model_agrees_on_trigger_orders(start_localnet: Callable[..., Localnet], tmp_path: Path) -> None:
+    parameters_file = tmp_path / "parameters.json"
+    limits = {"max_orders": 300, "max_matches_per_order": 2, "max_liquidation_steps_per_second": 200}
+    parameters_file.write_text(json.dumps({"exchange": {"limits": limits, "resource_prices": RESOURCE_PRICES}}))
+    localnet = start_localnet("--parameters", parameters_file, market_count=MARKET_COUNT)
+    trader, observer = RandomTrader(localnet, seed=1), localnet.validators[0]
+    owners, choice = trader.owners, trader.random.choice
+    del trader.trade_keys[1:]
+    deposits = [{"type": "Deposit", "recipient": bytes(key.verify_key), "amount": 2_000_000} for key in owners]
+    trader.send_request(trader.bridge_key, deposits)
+    weights = {"PlaceOrder": 20, "PlaceBracketOrder": 30, "PlaceTriggerOrder": 20, "ReplaceOrder": 8, "CancelOrder": 8}
+    weights |= {"CancelTriggerOrder": 8, "CancelAll": 1, "ScheduleCancelAll": 1, "AddTradeKey": 1, "WithdrawTo": 1}
+    weights |= {"CancelAllInMarket": 1, "SetTradeKeyLossLimit": 2}
+    for index in range(600):
+        if index % 15 == 0:
+            trader.prices = [price * choice((97, 99, 101, 103)) // 100 for price in trader.prices]
+            for key in trader.oracle_keys:
+                trader.send_request(key, [trader.make_action("UpdateOraclePrices")])
+            observer.wait_until_ready(observer.get_committed_height() + 1)
+        names, owner = trader.random.choices(list(weights), list(weights.values()), k=6), choice(owners)
+        trader.send_request(choice((owner, owner, *trader.trade_keys)), list(map(trader.make_action, names)), owner)
+
+    summary = summarize_chain(Cluster(trader.chain, [validator.api_url for validator in localnet.validators], set()), 2)
+    assert dict(summary.examples) == {}
+    assert summary.counters["chain_fired_trigger_orders"] > 0
+
+
+def test_model_agrees_on_reordered_sessions_of_several_keys(
+    start_localnet: Callable[..., Localnet], tmp_path: Path
+) -> None:
     parameters_file = tmp_path / "parameters.json"
     limits = {"max_matches_per_order": 1, "max_bulk_cancels_per_second": 400, "max_actions_per_second": 200}
-    parameters_file.write_text(json.dumps({"exchange": {"limits": limits}}))
+    parameters = {"max_request_lifetime_ms": 5_000, "exchange": {"limits": limits | {"max_sessions": 80}}}
+    parameters_file.write_text(json.dumps(parameters))
     localnet = start_localnet("--parameters", parameters_file, market_count=MARKET_COUNT)
     trader, observer = RandomTrader(localnet, seed=1), localnet.validators[0]
     owners, choice = trader.owners, trader.random.choice
@@ -183,7 +291,8 @@ def test_model_agrees_on_late_requests_of_several_keys(start_localnet: Callable[
             fields |= {"side": "buy", "time_in_force": 0, "is_reduce_only": False, "good_till_ms": 0}
             order, number = trader.make_action("PlaceOrder") | fields, index + choice((50, 100))
             actions = [order | {"client_order_id": 30 * index + offset} for offset in range(choice((1, 30)))]
-        trader.send_request(choice((owner, owner, *trader.trade_keys)), actions, owner, number)
+        actions.append({"type": "Sequence", "number": number, "after": choice((0, 0, number // 2))})
+        trader.send_request(choice((owner, owner, *trader.trade_keys)), actions, owner, choice((0, 0, 0, index)))
 
     summary = summarize_chain(Cluster(trader.chain, [validator.api_url for validator in localnet.validators], set()), 2)
     assert dict(summary.examples) == {}
@@ -191,11 +300,11 @@ def test_model_agrees_on_late_requests_of_several_keys(start_localnet: Callable[
 
 
 @pytest.mark.parametrize(("account_count", "trade_key_count", "id_bit_count"), [(1, 1, 32), (2, 2, 10)])
-def test_model_agrees_on_scans_of_late_cancels(
+def test_model_agrees_on_requotes_while_cancelled_orders_await_removal(
     start_localnet: Callable[..., Localnet], tmp_path: Path, account_count: int, trade_key_count: int, id_bit_count: int
 ) -> None:
     parameters_file = tmp_path / "parameters.json"
-    limits = {"max_matches_per_order": 1, "max_bulk_cancels_per_second": 2_000}
+    limits = {"max_matches_per_order": 1, "max_bulk_cancels_per_second": 200, "max_orders": 250}
     parameters_file.write_text(json.dumps({"exchange": {"limits": limits}}))
     localnet = start_localnet("--parameters", parameters_file, market_count=MARKET_COUNT)
     trader, observer = RandomTrader(localnet, seed=1), localnet.validators[0]
@@ -212,11 +321,9 @@ def test_model_agrees_on_scans_of_late_cancels(
         fields = {"market": choice((0, 0, 1)), "side": "buy", "time_in_force": 0, "is_reduce_only": False}
         order = trader.make_action("PlaceOrder") | fields | {"good_till_ms": 0}
         actions = [order | {"client_order_id": trader.random.getrandbits(id_bit_count)} for _ in range(20)]
-        number = (index // 100 % 2 << 32) + 100 + index
         if index % 7 == 0:
             actions = [trader.make_action(choice(("CancelAll", "CancelAllInMarket"))) | fields]
-            number -= choice((10, 30))
-        trader.send_request(choice((owner, *trade_keys)), actions, owner, number)
+        trader.send_request(choice((owner, *trade_keys)), actions, owner)
 
     summary = summarize_chain(Cluster(trader.chain, [validator.api_url for validator in localnet.validators], set()), 2)
     assert dict(summary.examples) == {}

@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 import sys
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -147,6 +148,7 @@ def test_published_prices_open_a_stale_market(start_localnet: Callable[..., Loca
     assert "without a price" in run_command(*publish, oracles[0], expected_exit_code=ExitCode.FAILURE).stderr
     run_command(*publish, oracles[0], "M0-PERP=1001.1", "1=7")
     lines = '\ufeff{"M0-PERP": "5", "M1-PERP": 7}\r\n\r\n{"M2-PERP": 1, "M1-PERP": 0.001}\r\n{"M0-PERP": 1001.1}'
+    lines = lines.replace("{", f'{{"time_ms": {time.time_ns() // 10**6}, ')
     result = run_command(*publish, oracles[1], input_text=lines, expected_exit_code=ExitCode.FAILURE)
     assert "line 3: price of M1-PERP: 0.001 is not a multiple of 0.01" in result.stderr
     assert result.stdout.count("committed") == 1, "a backlog must be merged"

@@ -90,7 +90,8 @@ def test_killing_every_validator_loses_no_committed_result(localnet: Localnet) -
     for validator in localnet.validators:
         served = validator.fetch_json(f"/v1/requests/{result['request_id']}")
         assert (served["status"], served["height"]) == ("committed", result["height"])
-        assert {"request_id": result["request_id"], "events": result["events"]} in served["receipts"]
+        events = [*result["events"], {"type": "session_advanced", "previous_number": 0}]
+        assert {"request_id": result["request_id"], "events": events} in served["receipts"]
         for height, block in proven_blocks.items():
             header = validator.fetch_json(f"/v1/blocks/{height}")["header"]
             assert (header["height"], header["time_ms"]) == (

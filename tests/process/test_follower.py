@@ -78,7 +78,9 @@ def test_invalid_follower_configuration_names_the_cause(network: FollowedNetwork
     for arguments, setting, expected in [
         (follower_arguments, "network.upstream_keys=[]", "a follower needs network.upstream_keys"),
         (follower_arguments, f"network.upstream_keys=['{'ab' * 32}']", "which is not a validator's key"),
-        (follower_arguments, f"network.follower_keys=['{'ab' * 32}']", "a follower cannot have followers"),
+        (follower_arguments, "network.upstream_followers=['host:1']", "PUBLIC_KEY@host:port"),
+        (follower_arguments, f"network.upstream_followers=['{network.upstream_keys[0]}@a:1']", "key of a validator"),
+        (follower_arguments, f"network.upstream_followers={[f'{i:064x}@a:1' for i in range(3)]}", "more entries"),
         (validator_arguments, f"network.upstream_keys={network.upstream_keys}", "a follower needs its own"),
     ]:
         assert (
@@ -90,7 +92,7 @@ def test_invalid_follower_configuration_names_the_cause(network: FollowedNetwork
     assert "--upstream-key is ab" in result.stderr
 
 
-def test_request_with_the_longest_lifetime_is_not_overtaken_on_its_connection(network):
+def test_request_with_the_longest_lifetime_is_refused_and_delays_no_other(network):
     keys = create_funded_keys(network.localnet, 2)
     follower = network.follower
     follower.wait_until_ready(max(node.get_committed_height() for node in network.localnet.validators))
@@ -105,14 +107,12 @@ def test_request_with_the_longest_lifetime_is_not_overtaken_on_its_connection(ne
             ]
             frame = frames.SubmitFrame([request.encoded for request in requests], send_pending_results=False)
             await socket.send_bytes(frames.CLIENT_FRAME_CODEC.encode_value(frame))
-            await socket.receive(TIMEOUT_S)
-            return requests
+            answer = await socket.receive_json(timeout=TIMEOUT_S)
+            while answer["type"] != "refused":
+                answer = await socket.receive_json(timeout=TIMEOUT_S)
+            return requests, answer
 
-    def fetch_order_id(request):
-        path = f"/v1/requests/{request.request_id.hex()}"
-        receipts = wait_until(lambda: (follower.try_fetch_json(path) or {}).get("receipts"), "the order commits")
-        (receipt,) = (receipt for receipt in receipts if receipt["request_id"] == request.request_id.hex())
-        return receipt["events"][0]["order_id"]
-
-    first_order_id, second_order_id = map(fetch_order_id, asyncio.run(submit_orders()))
-    assert first_order_id < second_order_id
+    (longest, other), refusal = asyncio.run(submit_orders())
+    assert (refusal["request_ids"], refusal["code"]) == ([longest.request_id.hex()], "expiry_too_late")
+    path = f"/v1/requests/{other.request_id.hex()}"
+    wait_until(lambda: (follower.try_fetch_json(path) or {}).get("receipts"), "the other order commits")

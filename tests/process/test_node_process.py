@@ -1,6 +1,7 @@
 """A node's standard streams, and its exit code after a failed start."""
 
 import contextlib
+import json
 import os
 import resource
 import signal
@@ -52,6 +53,18 @@ def test_full_log_pipe_stops_neither_commits_nor_the_exit(localnet):
     )
     process.terminate()
     assert process.wait(TIMEOUT_S) == 0
+
+
+def test_log_names_a_peer_without_an_address_and_one_that_is_unreachable(localnet):
+    peers_path = localnet.directory / "peers.json"
+    omitted, unreachable, *others = json.loads(peers_path.read_text())["validators"]
+    peers_path.write_text(json.dumps({"validators": [unreachable, *others]}))
+    localnet.validators[1].kill_process()
+    dialer = localnet.validators[3]
+    dialer.restart_process()
+    expected = f"warning cannot connect to {unreachable['name']} at {unreachable['address']}"
+    wait_until(lambda: expected in dialer.log_file.read_text(), "the unreachable peer is logged")
+    assert f"cannot connect to {omitted['name']}: peers_file has no address" in dialer.log_file.read_text()
 
 
 def test_write_failure_during_the_start_is_a_storage_failure(localnet):

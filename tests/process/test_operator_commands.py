@@ -48,6 +48,7 @@ def initialize_operators(directory: Path, stack: ExitStack) -> dict[Path, str]:
     for index, operator in enumerate(api_urls):
         run_furrow(
             *("genesis", "--directory", operator, "--bridge-key", BRIDGE_KEY, "--markets", 2),
+            *("--oracle-key", BRIDGE_KEY, "--max-open-interest", 1000),
             *("--block-interval-ms", 50, *descriptors[index:], *descriptors[:index]),
         )
     return api_urls

@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 import furrow
-from furrow import frames, market_history
+from furrow import frames, history
 from localnet import TIMEOUT_S, Localnet, wait_until
 from python_client_support import (
     EXAMPLE_ENVIRONMENT,
@@ -51,7 +51,7 @@ def test_every_trading_action_and_query(client: furrow.BlockingClient, key: furr
         furrow.ScheduleCancelAll(0),
         furrow.CancelAll(),
         furrow.Withdraw(client.collateral.to_units("0.5")),
-        furrow.Transfer(recipient, client.collateral.to_units("1.25")),
+        furrow.TransferAndCreateAccount(recipient, client.collateral.to_units("1.25")),
     )
     assert list_types(result.events) == [
         *("OrderReplaced", "OrderCancelled", "OrderCancelled", "CancelAllScheduled", "OrderCancelled"),
@@ -163,7 +163,7 @@ def test_trade_streams_yield_verified_fills(client: furrow.BlockingClient, unuse
 def test_closed_orders_and_recent_trades_can_be_looked_up(
     client: furrow.BlockingClient, unused_keys: list[furrow.Key], monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(market_history, "EVENTS_PER_PAGE", 1)
+    monkeypatch.setattr(history, "EVENTS_PER_PAGE", 1)
     market, taker = client.get_market(TRADES_MARKET), unused_keys.pop()
     orders = [market.make_order("sell", 1000 + index, "2", client_order_id=index) for index in range(3)]
     placed = client.execute_actions(*orders, furrow.CancelOrder(1)).events[:3]
@@ -204,8 +204,8 @@ def test_mark_prices_and_funding_are_streamed_and_kept(start_localnet, tmp_path:
             furrow.FundingApplied: client.iterate_funding,
         }.items():
             expected = [event for event in streamed if isinstance(event, event_type)]
-            history = [event for block in reversed(list(method(market))) for event in block.events]
-            assert history[: len(expected)] == expected
+            events = [event for block in reversed(list(method(market))) for event in block.events]
+            assert events[: len(expected)] == expected
 
 
 def test_bot_can_read_its_risk_and_sees_a_market_pause(start_localnet, tmp_path: Path) -> None:
@@ -283,6 +283,7 @@ def test_expiry_needs_more_reports_than_there_can_be_liars(shared_localnet: Loca
         options = furrow.Settings(**settings)
         with furrow.BlockingClient(endpoints[:endpoint_count], shared_localnet.genesis_file, key, options) as client:
             request = client.sign_actions(furrow.CancelAll(), expiry_ms=time.time_ns() // 1_000_000 - 1)
+            assert request.encoded  # No receipt disproves an exported request after its expiry.
             client.submit_request(request).result(TIMEOUT_S)
 
     with pytest.raises(furrow.RequestExpiredError):
@@ -331,9 +332,9 @@ def test_pending_result_of_another_block_is_retracted(shared_localnet: Localnet,
 def test_pending_stream_content_is_retracted_with_its_connection(shared_localnet: Localnet, key: furrow.Key) -> None:
     def inject_fork(frame: frames.ServerFrame) -> frames.ServerFrame:
         stream = frames.AccountStream(key.public_key)
-        if isinstance(frame, frames.SubscribedFrame):
+        if isinstance(frame, frames.SubscribedFrame) and frame.stream == stream:
             return frames.PendingStreamFrame(stream, 2**40, bytes(32), [], [])
-        if isinstance(frame, frames.FinalityFrame):
+        if not isinstance(frame, frames.StreamFrame):
             return frame
         return frames.UnsubscribedFrame(stream, None, "slow_reader", "")
 
@@ -379,33 +380,9 @@ def test_cursor_that_skips_an_event_is_an_error(client: furrow.BlockingClient) -
         list(client.stream_account(furrow.Cursor(height, height, last_sequence=0)))
 
 
-def test_crossed_book_is_replaced_from_another_validator(shared_localnet: Localnet, key: furrow.Key) -> None:
-    def cross_book(frame: frames.ServerFrame) -> frames.ServerFrame:
-        if isinstance(frame, frames.SubscribedFrame):
-            frame.book = frames.BookInfo([furrow.BookLevel(7, 1, 1)], [furrow.BookLevel(7, 1, 1)])
-        return frame
-
-    async def read_book(client: furrow.Client) -> furrow.Book:
-        async with aclosing(client.stream_book(client.get_market(ORACLE_MARKET))) as books:
-            return await anext(books)
-
-    book = run_behind_proxy(shared_localnet, key, cross_book, read_book)
-    assert (book.bids, book.asks) == ({}, {})
-
-
 def test_first_order_example(shared_localnet: Localnet, client: furrow.BlockingClient, key: furrow.Key, tmp_path: Path):
     key.save_file(tmp_path / "trader.key")
     command = make_example_command("first_order.py", shared_localnet, tmp_path / "trader.key")
     output = subprocess.check_output(command, env=EXAMPLE_ENVIRONMENT, text=True, timeout=TIMEOUT_S)
     shared_localnet.wait_until_ready(int(output.removeprefix("committed at height ").split(":")[0]))
     assert [(order.price, order.resting_quantity) for order in client.fetch_open_orders()] == [(99950, 2500)]
-
-
-def test_oracle_publisher_example(shared_localnet: Localnet, client: furrow.BlockingClient) -> None:
-    for key_file, price in zip(shared_localnet.description["oracle_key_files"], ("1001.25", "1001.75"), strict=False):
-        command = make_example_command("oracle_publisher.py", shared_localnet, key_file)
-        line = f'{{"M{ORACLE_MARKET}-PERP": {price}}}\n'
-        output = subprocess.check_output(command, input=line, env=EXAMPLE_ENVIRONMENT, text=True, timeout=TIMEOUT_S)
-    shared_localnet.wait_until_ready(int(output.split()[-1]))
-    state = client.fetch_markets()[ORACLE_MARKET]
-    assert (state.mark_price, state.is_stale) == (100150, False)

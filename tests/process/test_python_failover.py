@@ -2,10 +2,12 @@
 
 import asyncio
 import dataclasses
+import errno
 import gzip
-import time
+import select
 import tracemalloc
 from pathlib import Path
+from socket import SO_ERROR, SOL_SOCKET
 
 import aiohttp
 import pytest
@@ -14,14 +16,17 @@ from aiohttp import web
 import furrow
 from furrow import frames
 from furrow.codec import MAX_LIST_LENGTH
+from furrow.endpoints import EndpointRanking
 from furrow.transport import MAX_MESSAGE_BYTES
 from localnet import TIMEOUT_S, Localnet, run_furrow
 from python_client_support import (
     Proxy,
     create_funded_keys,
+    decode_request,
     list_endpoints,
     run_async,
     run_behind_proxy,
+    run_with_proxies,
     start_server,
     wait_for_condition,
 )
@@ -83,24 +88,20 @@ class RefusingProxy(Proxy):
     def __init__(self, code: frames.ErrorCode, refusal_count: int) -> None:
         super().__init__()
         self.code, self.refusal_count = code, refusal_count
-        self.request_ids: dict[bytes, bytes] = {}
 
     async def forward_client_frame(self, frame, upstream, socket) -> None:
         if isinstance(frame, frames.SubmitFrame) and self.refusal_count:
-            refused_ids = [self.request_ids[encoded] for encoded in frame.requests[: self.refusal_count]]
+            refused_ids = [
+                decode_request(self.chain_id, encoded).request_id for encoded in frame.requests[: self.refusal_count]
+            ]
             self.refusal_count -= len(refused_ids)
             await self.forward_server_frame(frames.RefusedFrame(refused_ids, self.code, 0, ""), socket)
             frame = dataclasses.replace(frame, requests=frame.requests[len(refused_ids) :])
         await super().forward_client_frame(frame, upstream, socket)
 
     def send_actions(self, localnet: Localnet, key: furrow.Key, actions: list[furrow.Action], **options: int) -> list:
-        async def send_requests(client: furrow.Client) -> list:
-            requests = [client.sign_actions(action) for action in actions]
-            self.request_ids = {request.encoded: request.request_id for request in requests}
-            futures = [await client.submit_request(request) for request in requests]
-            return await asyncio.gather(*futures, return_exceptions=True)
-
-        return run_behind_proxy(localnet, key, self, send_requests, **options)
+        self.chain_id = furrow.load_genesis(localnet.genesis_file).chain_id
+        return run_behind_proxy(localnet, key, self, lambda client: submit_actions(client, actions), **options)
 
 
 @pytest.mark.parametrize("code", ["overloaded", "syncing", "unknown_account", "invalid_signature"])
@@ -120,18 +121,21 @@ def test_refused_order_is_not_resent_behind_an_accepted_cancel_all(
     assert client.fetch_open_orders() == []
 
 
-def test_refused_order_is_resent_behind_an_independent_order(shared_localnet: Localnet, key: furrow.Key) -> None:
-    results = RefusingProxy("overloaded", 1).send_actions(shared_localnet, key, [make_bid(1), make_bid(2)])
-    assert [result.events[0].client_order_id for result in results] == [1, 2]
+def test_refused_order_precedes_an_accepted_one_or_fails(shared_localnet: Localnet, key: furrow.Key) -> None:
+    first, second = RefusingProxy("overloaded", 1).send_actions(shared_localnet, key, [make_bid(1), make_bid(2)])
+    assert isinstance(first, furrow.Result | furrow.RequestExpiredError | furrow.RequestRefusedError)
+    assert_executed_in_order([first, second] if isinstance(first, furrow.Result) else [second])
 
 
 def test_permanent_refusal_names_its_cause(client: furrow.BlockingClient) -> None:
-    distant_expiry_ms = time.time_ns() // 1_000_000 + 3_600_000
-    for request, code, hint in [
-        (client.sign_actions(furrow.CancelAll(), key=furrow.generate_key()), "unknown_account", "as_trade_key"),
-        (client.sign_actions(furrow.CancelAll(), expiry_ms=distant_expiry_ms), "expiry_too_late", "clock"),
+    signed = client.sign_actions(furrow.CancelAll())
+    corrupted_request = furrow.Request(signed.request_id, signed.encoded[:-8] + bytes(8))
+    unfunded_request = client.sign_actions(furrow.CancelAll(), key=furrow.generate_key())
+    for request, pattern in [
+        (corrupted_request, "2 endpoints refused.*was changed.*invalid_signature"),
+        (unfunded_request, "[2-4] endpoints refused.*as_trade_key.*unknown_account"),
     ]:
-        with pytest.raises(furrow.RequestRefusedError, match=f"2 endpoints refused.*{hint}.*{code}"):
+        with pytest.raises(furrow.RequestRefusedError, match=pattern):
             client.submit_request(request).result(TIMEOUT_S)
 
 
@@ -205,8 +209,35 @@ def test_flood_of_frames_ends_the_connection(
     run_behind_proxy(shared_localnet, key, proxy, run_scenario, honest_endpoint_count=0)
 
 
-def test_silent_socket_is_closed(shared_localnet: Localnet, key: furrow.Key) -> None:
-    sockets = []
+def test_close_discards_the_requests_that_a_peer_has_not_read(shared_localnet: Localnet, key: furrow.Key) -> None:
+    stream_sockets = []
+
+    class NonReadingProxy(Proxy):
+        async def handle_socket(self, request: web.Request) -> web.StreamResponse:
+            await web.WebSocketResponse().prepare(request)
+            request.transport.pause_reading()
+            stream_sockets.append(request.transport.get_extra_info("socket"))
+            await asyncio.Event().wait()
+
+    async def run_scenario(client: furrow.Client) -> None:
+        for _ in range(200):
+            (await client.submit_request(client.sign_actions(*[furrow.Transfer(key.public_key, 1)] * 250))).cancel()
+        await wait_for_condition(lambda: stream_sockets and select.select(stream_sockets, [], [], 0)[0])
+        await client.close()
+        await wait_for_condition(lambda: stream_sockets[0].getsockopt(SOL_SOCKET, SO_ERROR) == errno.ECONNRESET)
+
+    run_with_proxies(shared_localnet, key, [NonReadingProxy()], run_scenario, failover_timeout_s=TIMEOUT_S)
+
+
+def test_silent_socket_is_closed(shared_localnet: Localnet, key: furrow.Key, monkeypatch: pytest.MonkeyPatch) -> None:
+    sockets, demote_endpoint = [], EndpointRanking.demote_endpoint
+
+    def demote_after_both_connections(ranking: EndpointRanking, endpoint: str) -> None:
+        """A slow query must not move the stream or the requests to another endpoint before they have connected."""
+        if len(sockets) >= 2:
+            demote_endpoint(ranking, endpoint)
+
+    monkeypatch.setattr(EndpointRanking, "demote_endpoint", demote_after_both_connections)
 
     class SilentProxy(Proxy):
         async def handle_socket(self, request: web.Request) -> web.StreamResponse:

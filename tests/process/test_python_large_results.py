@@ -21,8 +21,6 @@ def low_limit(request, monkeypatch):
             monkeypatch.setattr(module, "MAX_MESSAGE_BYTES", 2048)
     else:
         monkeypatch.setattr(codec, "MAX_LIST_LENGTH", 20)
-        make_codec = lambda scale: codec.Codec(frames.ServerFrame, 20 * scale)  # noqa: E731
-        monkeypatch.setattr(frames, "get_server_frame_codec", make_codec, raising=False)
 
 
 @pytest.mark.usefixtures("low_limit")
@@ -63,7 +61,8 @@ def test_frame_that_takes_longer_than_the_idle_timeout_everywhere_is_read(shared
     assert run_with_proxies(shared_localnet, key, [SlowProxy()], read_events) == result.events[:1]
 
 
-def test_response_above_the_limit_is_never_read(shared_localnet, key, monkeypatch):
+def test_response_above_the_limit_is_never_read(shared_localnet, client, key, unused_keys, monkeypatch):
+    shared_localnet.wait_until_ready(make_trade(client, unused_keys.pop(), 2).height)
     monkeypatch.setattr(transport, "MAX_MESSAGE_BYTES", 2048)
     proxy = QueryProxy(lambda _path, body: body.update(padding=" " * 4096))
 
@@ -72,7 +71,7 @@ def test_response_above_the_limit_is_never_read(shared_localnet, key, monkeypatc
 
     with pytest.raises(furrow.UnavailableError, match="exceeds 2048 bytes"):
         run_with_proxies(shared_localnet, key, [proxy], read_fills, query_timeout_s=10)
-    assert run_with_proxies(shared_localnet, key, [proxy], read_fills, max_faulty_endpoints=0) is None
+    assert run_with_proxies(shared_localnet, key, [proxy], read_fills, max_faulty_endpoints=0).fills
 
 
 def test_faulty_endpoints_cannot_raise_a_limit_that_correct_ones_meet():

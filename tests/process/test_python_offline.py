@@ -2,13 +2,10 @@
 
 import asyncio
 import copy
-import dataclasses
 import decimal
 import json
-import re
 import shutil
 import sys
-import typing
 from collections.abc import Callable
 from decimal import Decimal
 from pathlib import Path
@@ -16,10 +13,10 @@ from pathlib import Path
 import pytest
 
 import furrow
-from furrow import actions, codec, digests, events, frames, genesis, proofs, requests
+from furrow import codec, digests, epochs, events, frames, genesis, proof_records, requests
 from furrow.codec import Codec
 from furrow.endpoints import EndpointRanking
-from furrow.poll import Poll
+from furrow.poll import Answer, Poll
 from furrow.signatures import SignatureChecker
 from furrow.transport import Transport
 from localnet import REPOSITORY_DIRECTORY, run_command, run_furrow
@@ -41,8 +38,8 @@ def decode_proof(encoded_frame: bytes = COMMITTED_FRAME) -> furrow.EventProof:
 @pytest.mark.parametrize(
     ("name", "hint", "digest_prefix"),
     [
-        ("header", proofs.ExecutionHeader, digests.HEADER_DOMAIN),
-        ("vote_data", proofs.VoteData, digests.VOTE_DOMAIN + CHAIN_ID),
+        ("header", proof_records.ExecutionHeader, digests.HEADER_DOMAIN),
+        ("vote_data", proof_records.VoteData, digests.VOTE_DOMAIN + CHAIN_ID),
         ("event", furrow.Event, None),
     ],
 )
@@ -62,33 +59,6 @@ def test_signed_request_matches_vector() -> None:
     assert request.encoded.hex() == VECTORS["request"]["encoded"]
     assert request.request_id.hex() == VECTORS["request_id"]
     assert request.expiry_ms == body.expiry_ms
-
-
-def format_type(hint: object) -> str:
-    """Returns the notation of the record tables."""
-    named = {name: value for module in (actions, events, frames) for name, value in vars(module).items()}
-    named |= {name.lower(): value for name, value in vars(codec).items() if re.fullmatch(r"(U|I|Bytes)\d+", name)}
-    named |= {"string": str}
-    names = [name for name, value in named.items() if value == hint and not re.fullmatch(r"(U|I|Bytes)\d+", name)]
-    if names or isinstance(hint, type):
-        return names[0] if names else hint.__name__
-    return format_type(typing.get_args(hint)[0]) + ("[]" if typing.get_origin(hint) is list else "?")
-
-
-def test_records_match_the_specification() -> None:
-    text = (REPOSITORY_DIRECTORY / "docs/encoding.md").read_text().split("## Records")[1]
-    rows = {name: row.strip() for name, row in re.findall(r"^\| (\w+) \|(.*)\|$", text, re.MULTILINE)}
-    modules = (actions, events, frames, proofs, requests)
-    types = {name: value for module in modules for name, value in vars(module).items() if name in rows}
-    del types["Genesis"]  # The package types only the parameters that every format_version has.
-    assert {"PlaceOrder", "RejectReason", "ServerFrame", "EventProof"} <= types.keys()
-    for name, hint in types.items():
-        if dataclasses.is_dataclass(hint):
-            fields = codec.list_encoded_fields(hint)
-            assert ", ".join(f"`{field}` {format_type(value)}" for field, value in fields) == rows[name], name
-        else:
-            expected = [entry.split()[-1].strip("`") for entry in rows[name].split(", ")]
-            assert [getattr(value, "__name__", value) for value in typing.get_args(hint)] == expected, name
 
 
 @pytest.mark.parametrize(
@@ -122,7 +92,7 @@ def test_signed_integer_round_trips(value: int) -> None:
 def test_vector_proof_yields_its_receipt() -> None:
     assert decode_proof() == Codec(furrow.EventProof).parse_json(VECTORS["committed_frame"]["json"])
     header, receipts = furrow.ProofVerifier(GENESIS).verify_receipts(decode_proof())
-    assert header == proofs.HEADER_CODEC.parse_json(VECTORS["header"]["json"])
+    assert header == proof_records.HEADER_CODEC.parse_json(VECTORS["header"]["json"])
     expected = VECTORS["committed_frame"]["json"]["receipts"][0]
     assert receipts[0].request_id.hex() == expected["request_id"]
     expected_events = [events.EVENT_CODEC.parse_json(event) for event in expected["events"]]
@@ -169,57 +139,23 @@ def test_proof_of_another_chain_is_rejected_unless_verification_is_off() -> None
 
 def test_every_signature_of_a_large_certificate_is_checked() -> None:
     keys, digest = [furrow.generate_key() for _ in range(67)], bytes(32)
-    checker = SignatureChecker([key.public_key for key in keys])
+    checker, public_keys = SignatureChecker(), [key.public_key for key in keys]
     valid = [(index, key.sign_digest(digest) + digest) for index, key in enumerate(keys)]
-    assert checker.find_invalid_signer(valid.copy()) is None
+    assert checker.find_invalid_signer(public_keys, valid.copy()) is None
     for index in range(len(keys)):
-        assert checker.find_invalid_signer([*valid[:index], (index, valid[index - 1][1]), *valid[index + 1 :]]) == index
+        assert (
+            checker.find_invalid_signer(
+                public_keys, [*valid[:index], (index, valid[index - 1][1]), *valid[index + 1 :]]
+            )
+            == index
+        )
 
 
 def test_certificate_cache_evicts_at_its_limit(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(proofs, "MAX_CACHED_CERTIFICATES", 0)
+    monkeypatch.setattr(epochs, "MAX_CACHED_CERTIFICATES", 0)
     verifier = furrow.ProofVerifier(GENESIS)
     verifier.verify_receipts(decode_proof())
-    assert not verifier._verified_signatures
-
-
-def make_poll(fetch_answer: Callable[[str], typing.Awaitable[int | None]], agreement_count: int) -> Poll[int]:
-    endpoints = [str(index) for index in range(100)]  # Never connects.
-    return Poll(Transport(endpoints, furrow.Settings(max_faulty_endpoints=33), GENESIS), fetch_answer, agreement_count)
-
-
-@pytest.mark.parametrize(("answer", "agreement_count", "expected_count"), [(7, 1, 1), (7, 34, 34), (None, 1, 34)])
-def test_poll_asks_the_missing_endpoints_concurrently(answer: int, agreement_count: int, expected_count: int) -> None:
-    asked_endpoints, barrier = [], asyncio.Barrier(33)
-
-    async def fetch_answer(endpoint: str) -> int | None:
-        asked_endpoints.append(endpoint)
-        if endpoint != "0":
-            await barrier.wait()
-        return answer
-
-    assert run_async(make_poll(fetch_answer, agreement_count).find_agreement()) == answer
-    assert len(set(asked_endpoints)) == len(asked_endpoints) == expected_count
-
-
-@pytest.mark.parametrize("false_answer", [None, 6, ConnectionError()])
-def test_poll_outvotes_33_faulty_endpoints(false_answer: object) -> None:
-    async def fetch_answer(endpoint: str) -> int | None:
-        answer = false_answer if int(endpoint) < 33 else 7
-        if isinstance(answer, Exception):
-            raise answer
-        return answer
-
-    assert run_async(make_poll(fetch_answer, 34).find_agreement()) == 7
-
-
-def test_endless_pages_of_open_orders_are_an_error(monkeypatch: pytest.MonkeyPatch) -> None:
-    async def fetch_json(*_arguments: object) -> object:
-        return {"height": 1, "orders": [], "next_cursor": 1}
-
-    monkeypatch.setattr(Transport, "fetch_json", fetch_json)
-    with pytest.raises(furrow.UnavailableError, match="pages"):
-        run_async(furrow.Client("http://127.0.0.1", GENESIS).fetch_open_orders(bytes(32)))
+    assert not verifier.history._verified_signatures
 
 
 @pytest.mark.parametrize(
@@ -366,3 +302,39 @@ def test_package_installs_offline(tmp_path: Path, source: str) -> None:
     module_file = Path(run_command(python, "-I", "-c", "import furrow; print(furrow.__file__)").stdout.strip())
     assert module_file.is_relative_to(tmp_path / "venv")
     assert module_file.with_name("py.typed").exists()
+
+
+def run_poll(fetch_answer):
+    endpoints = [str(index) for index in range(100)]  # Never connects.
+    transport = Transport(endpoints, furrow.Settings(max_faulty_endpoints=33), GENESIS, epochs.EpochHistory(GENESIS))
+    return run_async(Poll(transport, fetch_answer).find_answers())
+
+
+@pytest.mark.parametrize(
+    ("answer", "expected_count"),
+    [(Answer(7), 1), (Answer(7, claim=7), 34), (Answer(None, claim="absent", is_refutable=True), 100)],
+)
+def test_poll_asks_the_missing_endpoints_concurrently(answer, expected_count):
+    asked_endpoints, barrier = [], asyncio.Barrier(max(1, expected_count - 1))
+
+    async def fetch_answer(endpoint, _timeout_s):
+        asked_endpoints.append(endpoint)
+        if endpoint != "0":
+            await barrier.wait()
+        return answer
+
+    assert run_poll(fetch_answer) == [answer] * expected_count
+    assert len(set(asked_endpoints)) == len(asked_endpoints) == expected_count
+
+
+@pytest.mark.parametrize(
+    "false_answer", [Answer(None, claim="absent", is_refutable=True), Answer(6, claim=6), ConnectionError()]
+)
+def test_poll_outvotes_33_faulty_endpoints(false_answer):
+    async def fetch_answer(endpoint, _timeout_s):
+        answer = false_answer if int(endpoint) < 33 else Answer(7, claim=7)
+        if isinstance(answer, Exception):
+            raise answer
+        return answer
+
+    assert [answer.value for answer in run_poll(fetch_answer)][:34] == [7] * 34

@@ -1,4 +1,4 @@
-"""After an audit finds an omission, a stream yields each event once and in order, or raises StreamError."""
+"""A stream or a history yields each event once and in order, whatever its endpoints omit."""
 
 import asyncio
 import dataclasses
@@ -6,12 +6,21 @@ import itertools
 import time
 
 import pytest
+from aiohttp import web
 
 import furrow
-from furrow import audit, frames, market_trades
-from furrow.events import EVENT_CODEC, RECEIPT_CODEC
-from localnet import TIMEOUT_S, Localnet
-from python_client_support import Proxy, collect_events_through, run_behind_proxy, run_with_proxies
+from furrow import frames
+from localnet import Localnet
+from python_client_support import (
+    Proxy,
+    QueryProxy,
+    collect_events,
+    collect_events_through,
+    make_trade,
+    run_behind_proxy,
+    run_with_proxies,
+)
+from python_proof_support import StateProxy, omit_events
 
 # The events of this many markets or fills complete a result page.
 PAGE_EVENT_COUNT = 80
@@ -22,12 +31,6 @@ ORACLE_PRICES = itertools.count(100_001)
 def shared_localnet(tmp_path_factory):
     with Localnet(tmp_path_factory.mktemp("localnet"), market_count=2 * PAGE_EVENT_COUNT) as cluster:
         yield cluster
-
-
-@pytest.fixture(autouse=True)
-def extend_audit_timeouts(monkeypatch):
-    monkeypatch.setattr(audit, "MAX_UPDATE_DELAY_S", TIMEOUT_S)
-    monkeypatch.setattr(market_trades, "MAX_WAITING_AGE_S", TIMEOUT_S)
 
 
 def execute_together(client, key, action_lists):
@@ -66,68 +69,136 @@ def two_page_block(request, shared_localnet, client, unused_keys):
             return open_stream, update
 
 
-def read_without_page(localnet, key, two_page_block, event_index):
-    """The first endpoint omits the page that has the event at `event_index`."""
+@pytest.mark.parametrize("page_index", [0, 1, -1])
+def test_block_is_not_yielded_without_one_of_its_pages(shared_localnet, key, two_page_block, page_index):
     open_stream, update = two_page_block
 
-    def has_event(page):
-        receipts = RECEIPT_CODEC.iterate_values(page.page)
-        return any(update.events[event_index] in EVENT_CODEC.iterate_values(entry.encoded_events) for entry in receipts)
-
-    def omit_page(frame):
+    def replace_page(frame):
         if isinstance(frame, frames.StreamFrame) and frame.proof is not None:
-            frame.proof.pages = list(itertools.filterfalse(has_event, frame.proof.pages))
+            frame.proof.pages[page_index] = frame.proof.pages[page_index - 1]
         return frame
 
-    async def read_events(client):
-        first_events = (await anext(updates := open_stream(client))).events
-        assert 0 < len(first_events) < len(update.events)
-        return first_events + await collect_events_through(updates, update.height + 1)
-
-    return run_behind_proxy(localnet, key, omit_page, read_events)
+    assert run_behind_proxy(shared_localnet, key, replace_page, lambda client: anext(open_stream(client))) == update
 
 
-def test_omitted_last_page_is_yielded_without_a_repeat(shared_localnet, key, two_page_block):
-    assert read_without_page(shared_localnet, key, two_page_block, -1) == two_page_block[1].events
+@pytest.mark.parametrize("two_page_block", ["trades"], indirect=True)
+def test_fills_of_a_block_are_complete_or_unconfirmed(shared_localnet, key, two_page_block):
+    def omit_fills(_path, body):
+        for block in body.get("blocks", []):
+            block["fill_count"] = PAGE_EVENT_COUNT
+            if block["proof"]:
+                del block["proof"]["pages"][1:]
+
+    def read_block(client):
+        return anext(client.iterate_fills())
+
+    block = run_behind_proxy(shared_localnet, key, QueryProxy(omit_fills), read_block)
+    assert block.fills == two_page_block[1].events and block.is_confirmed
+    assert not run_with_proxies(shared_localnet, key, [QueryProxy(omit_fills)], read_block).is_confirmed
 
 
-def test_omitted_first_page_is_an_error(shared_localnet, key, two_page_block):
-    with pytest.raises(furrow.StreamError, match=f"omitted the .* of height {two_page_block[1].height} "):
-        read_without_page(shared_localnet, key, two_page_block, 0)
+@pytest.mark.parametrize("status", [404, 410])
+def test_denied_blocks_do_not_move_the_start_of_a_stream(shared_localnet, client, key, unused_keys, status):
+    taker, results = unused_keys.pop(), []
+    shared_localnet.wait_until_ready(make_trade(client, taker, 4).height + 20)
+
+    def deny_blocks(path, _body):
+        if not results:
+            return web.Response(status=503)
+        return web.Response(status=status) if "/finality?min_height" in path else None
+
+    async def read_events(other):
+        updates = other.stream_trades(4)
+        result = await asyncio.to_thread(make_trade, client, taker, 4)
+        await asyncio.to_thread(shared_localnet.wait_until_ready, result.height + 10)
+        results.append(result)
+        return await collect_events_through(updates, result.height)
+
+    assert run_with_proxies(shared_localnet, key, [QueryProxy(deny_blocks)], read_events) == results[0].events[:1]
 
 
-def read_prices_after_omission(localnet, key, omitted, later):
-    """The first endpoint merges the heights from the update `omitted` into the frame of the update `later`."""
+@pytest.fixture(params=["trades", "all_trades", "prices", "all_prices", "account"])
+def two_blocks(request, shared_localnet, client, unused_keys):
+    """Returns a function that opens a stream before its last two blocks with events, and their updates."""
+    taker = unused_keys.pop()
+    account_cursor = furrow.make_account_cursor(client.fetch_account(taker.public_key))
+    for _ in range(2):
+        change_prices(shared_localnet, client, [1]) if "prices" in request.param else make_trade(client, taker, 1)
+
+    def open_stream(other):
+        if request.param == "account":
+            return other.stream_account(account_cursor, account_key=taker.public_key)
+        method = other.stream_prices if "prices" in request.param else other.stream_trades
+        return method(None if "all" in request.param else 1, furrow.Cursor(account_cursor.next_height))
+
+    updates = list(itertools.islice((update for update in open_stream(client) if update.events), 2))
+    shared_localnet.wait_until_ready(updates[-1].height)
+    return open_stream, updates
+
+
+def make_merging_proxy(height):
+    """Merges all earlier frames, without their events, into that of `height`."""
+    from_heights = []
 
     def merge_frames(frame):
-        if not isinstance(frame, frames.StreamFrame) or frame.height > later.height:
+        if isinstance(frame, frames.SubscribedFrame):
+            from_heights.append(frame.from_height)
+        if not isinstance(frame, frames.StreamFrame) or frame.height > height:
             return frame
-        return dataclasses.replace(frame, from_height=omitted.height) if frame.height == later.height else None
+        return dataclasses.replace(frame, from_height=from_heights[-1]) if frame.height == height else None
 
-    async def read_events(client):
-        updates = client.stream_prices(None, furrow.Cursor(omitted.height))
-        events = await collect_events_through(updates, later.height + 1)
-        assert updates.endpoint != proxy.url
-        return events
-
-    return run_behind_proxy(localnet, key, proxy := Proxy(merge_frames), read_events)
+    return Proxy(merge_frames)
 
 
-def test_omitted_price_before_that_of_another_market_is_an_error(shared_localnet, client, key):
-    omitted, later = (change_prices(shared_localnet, client, [market]) for market in (1, 2))
-    with pytest.raises(furrow.StreamError, match=f"omitted the price events of height {omitted.height} "):
-        read_prices_after_omission(shared_localnet, key, omitted, later)
+def test_event_is_never_yielded_after_an_omission(shared_localnet, key, two_blocks):
+    open_stream, (first, second) = two_blocks
+
+    def read_events(client):
+        return collect_events_through(open_stream(client), second.height)
+
+    proxies = [make_merging_proxy(second.height), Proxy(omit_events), make_merging_proxy(second.height)]
+    assert run_with_proxies(shared_localnet, key, [*proxies, Proxy()], read_events) == first.events + second.events
+    with pytest.raises(furrow.StreamError, match="omitted"):
+        run_with_proxies(shared_localnet, key, proxies, lambda client: anext(open_stream(client)))
 
 
-def test_omitted_price_that_is_superseded_causes_only_a_failover(shared_localnet, client, key):
-    omitted, later = (change_prices(shared_localnet, client, [1]) for _ in range(2))
-    assert read_prices_after_omission(shared_localnet, key, omitted, later) == later.events
+@pytest.mark.parametrize("two_blocks", ["trades", "account"], indirect=True)
+@pytest.mark.parametrize("withheld_type", [frames.StreamFrame, frames.StateFrame])
+def test_stream_leaves_an_endpoint_that_withholds_the_latest_events(shared_localnet, key, two_blocks, withheld_type):
+    open_stream, (first, second) = two_blocks
+
+    def withhold_frames(frame):
+        if not has_sent_first_block:
+            if isinstance(frame, frames.StreamFrame) and frame.height == first.height:
+                has_sent_first_block.append(True)
+            return frame
+        return None if isinstance(frame, withheld_type) else omit_events(frame)
+
+    def read_events(client):
+        return collect_events_through(open_stream(client), second.height)
+
+    has_sent_first_block = []
+    assert run_behind_proxy(shared_localnet, key, withhold_frames, read_events) == first.events + second.events
 
 
-def omit_events(frame):
-    if not isinstance(frame, frames.StreamFrame) or frame.proof is None:
-        return [frame]
-    return [frames.FinalityFrame(frame.proof.finality), dataclasses.replace(frame, events=[], proof=None)]
+@pytest.mark.parametrize("two_blocks", ["trades", "prices"], indirect=True)
+@pytest.mark.parametrize("block_index", [0, 1])
+def test_false_endpoint_cannot_omit_a_block_from_a_history(shared_localnet, key, two_blocks, block_index):
+    updates = two_blocks[1][::-1]
+    has_trades = isinstance(updates[0].events[0], furrow.Fill)
+
+    def omit_block(_path, body):
+        del body.get("blocks", [])[block_index : block_index + 1]
+
+    async def read_blocks(client):
+        blocks = client.iterate_trades(1) if has_trades else client.iterate_mark_prices(1)
+        return [await anext(blocks) for _ in updates]
+
+    # Trades prove an omission, and mark prices need f + 1 equal pages.
+    proxies = [QueryProxy(omit_block) if index < (3 if has_trades else 1) else Proxy() for index in range(4)]
+    blocks = run_with_proxies(shared_localnet, key, proxies, read_blocks)
+    assert [block.height for block in blocks] == [update.height for update in updates]
+    assert all(block.is_confirmed and block.is_verified == has_trades for block in blocks)
 
 
 def test_omission_is_not_attributed_to_the_next_endpoint(shared_localnet, client, key, caplog):
@@ -141,41 +212,47 @@ def test_omission_is_not_attributed_to_the_next_endpoint(shared_localnet, client
     def read_events(other):
         return collect_events_through(other.stream_prices(3, furrow.Cursor(update.height)), update.height + 1)
 
-    assert run_behind_proxy(shared_localnet, key, omit_and_unsubscribe, read_events) == update.events
-    assert "contradict" not in caplog.text
+    assert run_behind_proxy(shared_localnet, key, proxy := Proxy(omit_and_unsubscribe), read_events) == update.events
+    assert all(message.startswith(proxy.url) for message in caplog.messages if "omitted" in message)
 
 
-def test_heights_are_audited_again_if_no_other_endpoint_answers(shared_localnet, client, key):
-    update = change_prices(shared_localnet, client, [4])
-    standbys = [Proxy(lambda _frame: frames.RefusedFrame([], "recovering", 0, "")) for _ in range(3)]
+def test_false_endpoint_cannot_omit_a_status_change(shared_localnet, client, key):
+    def report_price(price, key_file):
+        prices = furrow.UpdateOraclePrices(time.time_ns() // 10**6, [furrow.OraclePrice(7, price)])
+        return client.execute_actions(prices, key=furrow.load_key(key_file)).raise_for_rejection().height
+
+    key_files = shared_localnet.description["oracle_key_files"]
+    for key_file in key_files:
+        report_price(100_000, key_file)
+    cursor = furrow.Cursor(report_price(150_000, key_files[0]))
+    update = next(update for update in client.stream_prices(7, cursor) if update.events)
+    if [type(event) for event in update.events] != [furrow.MarketStatusChanged]:
+        pytest.fail(f"expected only the start of a dispute, got {update.events}")
+
+    def read_events(other):
+        return collect_events_through(other.stream_prices(7, cursor), update.height)
+
+    assert run_behind_proxy(shared_localnet, key, omit_events, read_events)
+
+
+def test_replay_of_old_states_does_not_hide_an_omission(shared_localnet, client, key, monkeypatch):
+    monkeypatch.setattr("furrow.stream_progress.MIN_CATCH_UP_RATIO", 0)  # Any rising heights look like a catch-up.
+    old_frames = []
+    for _ in range(12):
+        body = shared_localnet.validators[0].fetch_json(f"/v1/proofs/accounts/{key.public_key.hex()}")
+        old_frames.append(frames.SERVER_FRAME_CODEC.parse_json(body))
+        shared_localnet.wait_until_ready(body["height"] + 1)
+    cursor = furrow.make_account_cursor(client.fetch_account())
+    expected = client.execute_actions(furrow.Withdraw(1)).events
+
+    def replay_states(frame):
+        return (old_frames and old_frames.pop(0)) if isinstance(frame, frames.StateFrame) else omit_events(frame)
 
     async def read_events(other):
-        first_update = await anext(updates := other.stream_prices(None, furrow.Cursor(update.height)))
-        assert not first_update.events
-        for proxy in standbys:
-            proxy.filter_frame = lambda frame: frame
-        return await collect_events_through(updates, (await other.execute_actions(furrow.CancelAll())).height)
+        await other.fetch_account()
+        return await collect_events(other.stream_account(cursor), 1)
 
-    assert run_with_proxies(shared_localnet, key, [Proxy(omit_events), *standbys], read_events) == update.events
-
-
-def test_false_replay_does_not_move_a_price_stream(shared_localnet, client, key, caplog):
-    expected, false_frames = [change_prices(shared_localnet, client, [5])], []
-
-    def add_event(frame):
-        if isinstance(frame, frames.StreamFrame):
-            frame.events.append(expected[0].events[0])
-            false_frames.append(frame)
-        return frame
-
-    async def run_scenario(other):
-        events = (await anext(updates := other.stream_prices(None, furrow.Cursor(expected[0].height)))).events
-        while len(expected) < 5:
-            expected.append(await asyncio.to_thread(change_prices, shared_localnet, client, [5]))
-        return events + await collect_events_through(updates, expected[-1].height + 1)
-
-    proxies = [Proxy(), Proxy(add_event), Proxy(), Proxy()]
-    events = run_with_proxies(shared_localnet, key, proxies, run_scenario, audit_interval_s=0.02)
-    assert events == [event for update in expected for event in update.events]
-    assert false_frames
-    assert "contradict" not in caplog.text
+    proxy = StateProxy()
+    proxy.filter_frame = replay_states
+    assert run_behind_proxy(shared_localnet, key, proxy, read_events) == expected
+    assert old_frames

@@ -23,12 +23,16 @@ from python_client_support import (
     decode_request,
     list_endpoints,
     make_example_command,
+    release_request,
+    run_async,
     run_with_proxies,
     wait_for_condition,
 )
 
 BID = furrow.PlaceOrder(0, "buy", 99_000, 100, 1)
 WITHDRAWAL = furrow.Withdraw(7)
+NOOP = None  # Selects the requests without an action in a ScriptedProxy.
+FINAL_ERRORS = (furrow.RequestRefusedError, furrow.RequestExpiredError)
 
 
 class ScriptedProxy(Proxy):
@@ -42,7 +46,7 @@ class ScriptedProxy(Proxy):
     async def forward_client_frame(self, frame, upstream, socket):
         for encoded in list(getattr(frame, "requests", ())):
             request = decode_request(self.chain_id, encoded)
-            if request.actions[0] in self.actions:
+            if next(iter(request.actions), NOOP) in self.actions:
                 frame.requests.remove(encoded)
                 self.kept_requests.append(request)
                 if self.answer == "accepted":
@@ -53,85 +57,100 @@ class ScriptedProxy(Proxy):
         await super().forward_client_frame(frame, upstream, socket)
 
 
-async def release_after_cancel(client, actions, proposer):
-    """Returns the outcome of a request that `proposer` commits after the client's later cancel."""
-    request = client.sign_actions(*actions)
-    future = await client.submit_request(request)
-    await client.execute_actions(furrow.CancelOrderById(2**60))
-    await asyncio.wrap_future(proposer.submit_request(request))
-    return (await asyncio.gather(future, return_exceptions=True))[0]
+async def submit_requests(client, *requests):
+    """Returns the Result or the exception of each."""
+    return await asyncio.gather(*[await client.submit_request(entry) for entry in requests], return_exceptions=True)
 
 
-@pytest.mark.parametrize("code", ["disk_full", "expiry_too_late"])
-@pytest.mark.parametrize("action", [BID, WITHDRAWAL], ids=["order", "withdrawal"])
-def test_request_that_a_silent_validator_holds_is_not_refused(shared_localnet, client, key, action, code):
-    silent_proxy = ScriptedProxy(client, [action, furrow.CancelOrderById(2**60)], None)
-    proxies = [silent_proxy, *(ScriptedProxy(client, [action], code) for _ in range(3))]
+@pytest.mark.parametrize("first_answer", [None, "overloaded"], ids=["silent", "refusing"])
+@pytest.mark.parametrize("code", ["disk_full", "expiry_too_late", "no_quorum"])
+@pytest.mark.parametrize("actions", [[BID], [WITHDRAWAL], [BID, WITHDRAWAL]], ids=["order", "withdrawal", "both"])
+def test_request_that_a_validator_keeps_is_not_reported_as_refused(
+    shared_localnet, client, key, actions, code, first_answer
+):
+    proxies = [ScriptedProxy(client, [actions[0], NOOP], answer) for answer in (first_answer, code, code, code)]
 
     async def run_scenario(other):
-        request = other.sign_actions(action)
-        future = await other.submit_request(request)
-        await wait_for_condition(lambda: silent_proxy.kept_requests)
-        await other.execute_actions(furrow.CancelOrderById(2**60))
-        await asyncio.wrap_future(client.submit_request(request))
+        future = await other.submit_request(other.sign_actions(*actions))
+        await wait_for_condition(lambda: all(proxy.kept_requests for proxy in proxies))
+        assert await release_request(shared_localnet, proxies[0].kept_requests[0]) == "committed"
+        for proxy in proxies:
+            proxy.actions = []
         await future
 
     run_with_proxies(shared_localnet, key, proxies, run_scenario, order_lifetime_s=30)
 
 
 @pytest.mark.parametrize(
-    ("actions", "refusing_count"),
-    [
-        ([BID], 1),
-        ([WITHDRAWAL], 4),
-        ([BID, WITHDRAWAL], 4),
-    ],
-)
-def test_request_that_a_faulty_validator_refuses_and_keeps_is_not_refused(
-    shared_localnet, client, key, actions, refusing_count
-):
-    proxies = [ScriptedProxy(client, actions[: index < refusing_count]) for index in range(4)]
-    outcome = run_with_proxies(
-        shared_localnet, key, proxies, lambda other: release_after_cancel(other, actions, client), order_lifetime_s=30
-    )
-    assert isinstance(outcome, furrow.Result)
-
-
-@pytest.mark.parametrize(
     "codes",
     [
-        ("overloaded", "overloaded"),
-        ("rate_limited", "invalid_signature"),
-        ("no_quorum", "disk_full"),
-        ("no_quorum", "no_quorum"),
-        ("unknown_account", "unknown_account"),
+        ("overloaded",),
+        ("rate_limited",),
+        ("no_quorum",),
+        ("expiry_too_late",),
+        ("overloaded", "overloaded") * 2,
+        ("rate_limited", "invalid_signature") * 2,
+        ("no_quorum", "disk_full") * 2,
+        ("no_quorum", "no_quorum") * 2,
+        ("expiry_too_late", "expiry_too_late") * 2,
+        ("unknown_account", "unknown_account") * 2,
     ],
     ids="-".join,
 )
 def test_order_that_all_endpoints_refuse_cannot_execute(shared_localnet, client, key, codes):
-    proxies = [ScriptedProxy(client, [BID], code) for code in 2 * codes]
-    with pytest.raises(furrow.RequestRefusedError) as refusal:
+    proxies = [ScriptedProxy(client, [BID], code) for code in codes]
+    with pytest.raises(furrow.RequestRefusedError):
         run_with_proxies(shared_localnet, key, proxies, lambda other: other.execute_actions(BID), order_lifetime_s=10)
-    assert client.submit_request(refusal.value.request).exception(TIMEOUT_S) is not None
+    assert run_async(release_request(shared_localnet, proxies[0].kept_requests[0])) in ("superseded", "expired")
+
+
+def test_request_with_a_distant_expiry_reaches_no_endpoint_in_that_form(shared_localnet, client, key):
+    async def run_scenario(other):
+        requests = [other.sign_actions(BID, expiry_ms=time.time_ns() // 10**6 + 3_600_000) for _ in range(3)]
+        assert requests[1].request_id and requests[2].encoded
+        return await submit_requests(other, *requests)
+
+    proxy = ScriptedProxy(client, [BID], "expiry_too_late")
+    errors = run_with_proxies(shared_localnet, key, [proxy], run_scenario)
+    assert list(map(type, errors)) == [
+        furrow.RequestRefusedError,
+        furrow.RequestRefusedError,
+        furrow.OutcomeUnknownError,
+    ]
+    assert all("expiry_ms and this machine's clock" in str(error) for error in errors)
+    (request,) = proxy.kept_requests
+    assert request.expiry_ms <= time.time() * 1000 + client.genesis.max_request_lifetime_ms
+
+
+def test_refused_requote_still_cancels_the_previous_quote(shared_localnet, client, key):
+    client.execute_actions(BID).raise_for_rejection()
+    quote = replace(BID, client_order_id=2)
+    proxies = [ScriptedProxy(client, [quote], "rate_limited") for _ in range(4)]
+    with pytest.raises(furrow.RequestRefusedError) as refusal:
+        run_with_proxies(
+            shared_localnet, key, proxies, lambda other: other.execute_actions(quote, furrow.CancelOrder(1))
+        )
+    assert list(map(type, refusal.value.cancel_result.events)) == [furrow.OrderCancelled]
 
 
 def test_refused_order_releases_its_capacity_before_its_expiry(shared_localnet, client, key):
     async def run_scenario(other):
         order = await other.submit_request(other.sign_actions(BID))
         await other.execute_actions(WITHDRAWAL)
-        assert order.cancel()
+        assert order.exception().request.expiry_ms > 1000 * time.time()
 
-    proxies = [ScriptedProxy(client, [BID]) for _ in range(4)]
+    proxies = [ScriptedProxy(client, [BID, NOOP]) for _ in range(4)]
     run_with_proxies(shared_localnet, key, proxies, run_scenario, order_lifetime_s=30, max_in_flight_requests=1)
 
 
-def test_retried_order_follows_an_independent_one_after_a_committed_cancel(shared_localnet, client, key):
+def test_retried_order_is_not_superseded_by_a_later_order(shared_localnet, client, key):
     async def run_scenario(other):
         await other.execute_actions(furrow.CancelAll())
         order = await other.submit_request(other.sign_actions(BID))
-        await other.execute_actions(furrow.PlaceOrder(0, "buy", 99_000, 100, 2))
+        later_order = await other.submit_request(other.sign_actions(replace(BID, client_order_id=2)))
+        await wait_for_condition(lambda: len(proxy.kept_requests) > 3)
         proxy.actions = []
-        (await order).raise_for_rejection()
+        assert (await order).events[0].order_id < (await later_order).events[0].order_id
 
     proxy = ScriptedProxy(client, [BID])
     run_with_proxies(shared_localnet, key, [proxy], run_scenario, order_lifetime_s=30, retry_refused_orders=True)
@@ -139,7 +158,7 @@ def test_retried_order_follows_an_independent_one_after_a_committed_cancel(share
 
 def test_restored_request_is_not_refused(shared_localnet, client, key):
     request = client.sign_actions(BID, expiry_ms=time.time_ns() // 10**6 + 30_000)
-    restored, proxy = pickle.loads(pickle.dumps(request)), ScriptedProxy(client, [BID])
+    restored, proxy = pickle.loads(pickle.dumps(request)), ScriptedProxy(client, [BID, NOOP])
 
     async def run_scenario(other):
         updates = []
@@ -214,8 +233,12 @@ def test_refused_cancel_beside_a_schedule_is_resent_behind_a_later_schedule(shar
     assert (account.open_order_count, account.cancel_all_deadline_ms) == (0, deadline_ms)
 
 
-def refuse_cancel_before_schedule(localnet, client, key, signer_indexes, is_same_session=True):
-    """Returns the account and the later deadline. Signer 0 is the owner, and a third signer sends another cancel."""
+@pytest.mark.parametrize("is_exported", [False, True], ids=["private", "exported"])
+@pytest.mark.parametrize("signer_indexes", [(0, 0), (0, 1), (1, 0), (1, 1), (1, 2), (1, 1, 2)], ids=str)
+def test_refused_cancel_beside_a_schedule_is_resent_with_trade_keys(
+    shared_localnet, client, key, signer_indexes, is_exported
+):
+    """Signer 0 is the owner, and a third signer sends another cancel."""
     keys = [key, *(furrow.generate_key().as_trade_key(key.public_key) for _ in range(2))]
     client.execute_actions(BID, *(furrow.AddTradeKey(entry.public_key) for entry in keys[1:])).raise_for_rejection()
     first_key, second_key, *other_keys = (keys[index] for index in signer_indexes)
@@ -223,64 +246,20 @@ def refuse_cancel_before_schedule(localnet, client, key, signer_indexes, is_same
 
     async def run_scenario(other):
         requests = [
-            (other if is_same_session else client).sign_actions(cancel, furrow.ScheduleCancelAll(0), key=first_key),
+            other.sign_actions(cancel, furrow.ScheduleCancelAll(0), key=first_key),
             other.sign_actions(furrow.ScheduleCancelAll(deadline_ms), key=second_key),
             *(other.sign_actions(furrow.CancelOrder(2), key=entry) for entry in other_keys),
         ]
-        assert is_same_session or requests[0].encoded
+        assert not is_exported or requests[0].encoded
         futures = [await other.submit_request(request) for request in requests]
-        await asyncio.gather(*futures[1:])
+        await wait_for_condition(lambda: len(proxy.kept_requests) > 3)
         proxy.actions = []
-        await asyncio.gather(futures[0], return_exceptions=True)
+        await asyncio.gather(*futures)
         return await other.fetch_account()
 
     proxy = ScriptedProxy(client, [cancel])
-    return run_with_proxies(localnet, key, [proxy], run_scenario), deadline_ms
-
-
-@pytest.mark.parametrize(
-    ("signer_indexes", "is_same_session"), [((0, 1), True), ((1, 2), True), ((1, 1, 2), True), ((0, 0), False)], ids=str
-)
-def test_refused_request_does_not_replace_a_later_schedule(
-    shared_localnet, client, key, signer_indexes, is_same_session
-):
-    account, deadline_ms = refuse_cancel_before_schedule(shared_localnet, client, key, signer_indexes, is_same_session)
-    assert account.cancel_all_deadline_ms == deadline_ms
-
-
-@pytest.mark.parametrize(
-    "signer_indexes",
-    [
-        (1, 0),
-        (1, 1),
-        pytest.param(
-            (0, 1), marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it would replace the schedule")
-        ),
-    ],
-    ids=str,
-)
-def test_refused_cancel_beside_a_schedule_is_resent_with_trade_keys(shared_localnet, client, key, signer_indexes):
-    account, deadline_ms = refuse_cancel_before_schedule(shared_localnet, client, key, signer_indexes)
+    account = run_with_proxies(shared_localnet, key, [proxy], run_scenario)
     assert (account.open_order_count, account.cancel_all_deadline_ms) == (0, deadline_ms)
-
-
-def test_resends_of_a_schedule_end_once_another_trade_key_sends_a_request(shared_localnet, client, key):
-    first_key, second_key = (furrow.generate_key().as_trade_key(key.public_key) for _ in range(2))
-    client.execute_actions(furrow.AddTradeKey(first_key.public_key), furrow.AddTradeKey(second_key.public_key))
-    cancel, deadline_ms = furrow.CancelOrder(1), time.time_ns() // 10**6 + 600_000
-
-    async def run_scenario(other):
-        future = await other.submit_request(other.sign_actions(cancel, furrow.ScheduleCancelAll(0), key=first_key))
-        await other.execute_actions(furrow.ScheduleCancelAll(deadline_ms), key=first_key)
-        send_count = len(proxy.kept_requests)
-        await wait_for_condition(lambda: len(proxy.kept_requests) > send_count + 1)
-        await other.execute_actions(furrow.CancelOrder(2), key=second_key)
-        proxy.actions = []
-        await asyncio.gather(future, return_exceptions=True)
-        return await other.fetch_account()
-
-    proxy = ScriptedProxy(client, [cancel])
-    assert run_with_proxies(shared_localnet, key, [proxy], run_scenario).cancel_all_deadline_ms == deadline_ms
 
 
 def test_cancel_beside_an_order_does_not_wait_for_the_status_after_an_outage(shared_localnet, client, key):
@@ -318,11 +297,10 @@ def test_no_order_is_sent_into_the_outage_of_a_distant_endpoint(shared_localnet,
 
 
 @pytest.mark.parametrize("is_same_key", [False, True])
-def test_refused_revocation_is_resent_unless_its_key_was_added_again(shared_localnet, client, key, is_same_key):
+def test_refused_revocation_executes_before_a_later_addition(shared_localnet, client, key, is_same_key):
     revocation = furrow.RevokeTradeKey(furrow.generate_key().public_key)
     addition = furrow.AddTradeKey(revocation.trade_key if is_same_key else furrow.generate_key().public_key)
-    if not is_same_key:
-        client.execute_actions(BID, furrow.AddTradeKey(revocation.trade_key)).raise_for_rejection()
+    client.execute_actions(BID, furrow.AddTradeKey(revocation.trade_key)).raise_for_rejection()
 
     async def run_scenario(other):
         calls = other.execute_actions(revocation, furrow.CancelOrder(1)), other.execute_actions(addition)
@@ -334,7 +312,6 @@ def test_refused_revocation_is_resent_unless_its_key_was_added_again(shared_loca
     assert (account.open_order_count, account.trade_keys) == (0, [addition.trade_key])
 
 
-@pytest.mark.xfail(strict=True, raises=furrow.ActionRejectedError, reason="the exported request has the lower nonce")
 def test_batch_executes_in_order_if_only_the_last_request_id_was_read(client):
     expiry_ms = time.time_ns() // 10**6 + 50_000
     first = client.sign_actions(furrow.CancelAll(), BID, expiry_ms=expiry_ms)
@@ -353,18 +330,15 @@ def test_prepared_cancel_covers_a_later_order_whose_id_was_read(shared_localnet,
         future = await other.submit_request(order)
         await wait_for_condition(lambda: proxy.kept_requests)
         await (await other.submit_request(cancel))
-        await asyncio.wrap_future(client.submit_request(proxy.kept_requests[0]))
-        future.cancel()
+        assert type(future.exception()) is furrow.RequestExpiredError
+        assert await release_request(shared_localnet, proxy.kept_requests[0]) == "superseded"
 
     proxy = ScriptedProxy(client, [BID], "accepted")
     run_with_proxies(shared_localnet, key, [proxy], run_scenario, order_lifetime_s=30)
     assert [order.client_order_id for order in client.fetch_open_orders()] == quote_ids
 
 
-def mark_exported_case(exception_type, reason):
-    """A request whose bytes were read before its submission is numbered in the order of those reads."""
-    exported = pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=exception_type, reason=reason))
-    return pytest.mark.parametrize("is_exported", [False, exported], ids=["private", "exported"])
+with_and_without_export = pytest.mark.parametrize("is_exported", [False, True], ids=["private", "exported"])
 
 
 def sign_batch(client, actions, is_exported, **options):
@@ -374,14 +348,14 @@ def sign_batch(client, actions, is_exported, **options):
     return requests
 
 
-@mark_exported_case(AssertionError, "the signed bytes do not give the order of submission")
+@with_and_without_export
 def test_resent_cancel_does_not_cancel_a_later_order(shared_localnet, client, key, is_exported):
     async def run_scenario(other):
         request, order = sign_batch(other, [furrow.CancelAll(), BID], is_exported)
-        cancel = await other.submit_request(request)
-        (await (await other.submit_request(order))).raise_for_rejection()
+        futures = [await other.submit_request(entry) for entry in (request, order)]
+        await wait_for_condition(lambda: len(proxy.kept_requests) > 3)
         proxy.actions = []
-        await cancel
+        await asyncio.gather(*futures)
         return await other.fetch_open_orders()
 
     proxy = ScriptedProxy(client, [furrow.CancelAll()])
@@ -393,8 +367,9 @@ def test_cancel_covers_an_order_that_was_signed_later_but_submitted_earlier(shar
     async def run_scenario(other):
         cancel, order = sign_batch(other, [furrow.CancelAll(), BID], is_exported)
         (await other.submit_request(order)).cancel()
+        await wait_for_condition(lambda: proxy.kept_requests)
         await (await other.submit_request(cancel))
-        await asyncio.wrap_future(client.submit_request(order))
+        assert await release_request(shared_localnet, order) == "superseded"
 
     proxy = ScriptedProxy(client, [BID], "accepted")
     run_with_proxies(shared_localnet, key, [proxy], run_scenario, order_lifetime_s=30)
@@ -403,28 +378,24 @@ def test_cancel_covers_an_order_that_was_signed_later_but_submitted_earlier(shar
 
 def export_requote_before_order(client, order_ids):
     requote = client.sign_actions(furrow.CancelAllInMarket(0), replace(BID, client_order_id=2))
-    orders = (replace(BID, client_order_id=order_id, market=order_id // 10) for order_id in order_ids)
+    orders = (replace(BID, client_order_id=order_id) for order_id in order_ids)
     pickle.dumps(requests := [requote, client.sign_actions(*orders)])
     return requests
 
 
 @pytest.mark.parametrize("is_copied", [False, True])
-def test_exported_requote_cancels_only_the_overtaken_orders_in_its_scope(shared_localnet, client, key, is_copied):
+def test_exported_requote_ends_a_delayed_earlier_order_and_no_later_one(shared_localnet, client, key, is_copied):
     async def run_scenario(other):
-        assert other.sign_actions(WITHDRAWAL).encoded  # While it is unsent, no later request is ordered.
-        requote, order = export_requote_before_order(other, [1, 2, 3, 10])
+        requote, order = export_requote_before_order(other, [1, 2, 3])
         if is_copied:
             requote = furrow.Request(requote.request_id, requote.encoded)
-        order_future, requote_future = [await other.submit_request(request) for request in (order, requote)]
-        await asyncio.wrap_future(client.submit_request(requote))
-        await other.execute_actions(replace(BID, client_order_id=3))
-        await asyncio.wrap_future(client.submit_request(order))
-        proxy.actions = []
-        await asyncio.gather(order_future, requote_future)
+        outcomes = await submit_requests(other, order, requote, other.sign_actions(replace(BID, client_order_id=3)))
+        assert list(map(type, outcomes)) == [furrow.RequestExpiredError, furrow.Result, furrow.Result]
+        assert await release_request(shared_localnet, order) == "superseded"
         return [order.client_order_id for order in await other.fetch_open_orders()]
 
-    proxy = ScriptedProxy(client, [BID, furrow.CancelAllInMarket(0)], "accepted")
-    assert run_with_proxies(shared_localnet, key, [proxy], run_scenario, order_lifetime_s=30) == [2, 3, 10]
+    proxy = ScriptedProxy(client, [BID], "accepted")
+    assert run_with_proxies(shared_localnet, key, [proxy], run_scenario, order_lifetime_s=30) == [2, 3]
 
 
 def test_exported_requote_that_overtakes_nothing_leaves_the_order_ids_usable(shared_localnet, key):
@@ -437,7 +408,6 @@ def test_exported_requote_that_overtakes_nothing_leaves_the_order_ids_usable(sha
     assert run_with_proxies(shared_localnet, key, [Proxy()], run_scenario, order_lifetime_s=30) == [1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="this client has not verified that height")
 def test_requote_that_another_client_has_executed_cancels_no_order_in_flight(shared_localnet, client, key):
     async def run_scenario(other):
         requote, order = export_requote_before_order(other, [1])
@@ -446,9 +416,7 @@ def test_requote_that_another_client_has_executed_cancels_no_order_in_flight(sha
         await asyncio.gather(*[await other.submit_request(request) for request in (order, requote)])
         return [order.client_order_id for order in await other.fetch_open_orders()]
 
-    order_ids = run_with_proxies(shared_localnet, key, [Proxy()], run_scenario, order_lifetime_s=30)
-    if order_ids != [1, 2]:
-        pytest.fail(f"the open orders are {order_ids}")
+    assert run_with_proxies(shared_localnet, key, [Proxy()], run_scenario, order_lifetime_s=30) == [1, 2]
 
 
 def test_resubmitted_requote_cancels_no_order_in_flight(shared_localnet, key):
@@ -461,36 +429,25 @@ def test_resubmitted_requote_cancels_no_order_in_flight(shared_localnet, key):
     assert run_with_proxies(shared_localnet, key, [Proxy()], run_scenario, order_lifetime_s=30) == [1, 2]
 
 
-@mark_exported_case(AssertionError, "the result waits for a copy that needs allowance")
-def test_cancel_that_was_signed_in_advance_does_not_wait_for_allowance(shared_localnet, client, key, is_exported):
-    class NoAllowanceProxy(ScriptedProxy):
-        """Forwards only `free_request`, which cancels the account's last open order."""
-
-        free_request = None
-
-        async def forward_client_frame(self, frame, upstream, socket):
-            if self.free_request in getattr(frame, "requests", ()):
-                frame.requests.remove(self.free_request)
-                await Proxy.forward_client_frame(self, replace(frame, requests=[self.free_request]), upstream, socket)
-            await super().forward_client_frame(frame, upstream, socket)
+@with_and_without_export
+def test_cancel_that_was_signed_in_advance_does_not_wait_for_allowance(shared_localnet, client, is_exported):
+    key, bridge_key = furrow.generate_key(), furrow.load_key(shared_localnet.description["bridge_key_file"])
+    deposit = furrow.Deposit(key.public_key, client.collateral.to_units(15))
+    shared_localnet.wait_until_ready(client.execute_actions(deposit, key=bridge_key).height)
 
     async def run_scenario(other):
+        while remaining_count := (await other.fetch_account()).remaining_allowance:
+            await other.execute_actions(*[replace(BID, price=0)] * min(remaining_count, 256))
         (cancel, order), updates = sign_batch(other, [furrow.CancelAll(), BID], is_exported), []
         future = await other.submit_request(order, updates.append)
         await wait_for_condition(lambda: updates)
-        future.cancel()
-        cancel_future = await other.submit_request(cancel)
-        for proxy in proxies:
-            proxy.free_request = cancel.encoded
-        await cancel_future
-        return order.expiry_ms / 1000 - time.time()
+        result = await (await other.submit_request(cancel))
+        assert (future.exception().code, result.time_ms < order.expiry_ms) == ("rate_limited", True)
 
-    proxies = [NoAllowanceProxy(client, [BID, furrow.CancelAll()], "rate_limited") for _ in range(4)]
-    remaining_lifetime_s = run_with_proxies(shared_localnet, key, proxies, run_scenario, order_lifetime_s=10)
-    assert remaining_lifetime_s > 2
+    run_with_proxies(shared_localnet, key, [Proxy() for _ in range(4)], run_scenario, order_lifetime_s=30)
 
 
-@mark_exported_case(furrow.ActionRejectedError, "the chain sees only the order of signing")
+@with_and_without_export
 def test_order_that_is_submitted_after_a_cancel_rests_if_both_were_signed_in_reverse(client, is_exported):
     expiry_ms = time.time_ns() // 10**6 + 50_000
     order, cancel = sign_batch(client, [BID, furrow.CancelAll()], is_exported, expiry_ms=expiry_ms)
@@ -503,10 +460,10 @@ def test_order_is_not_refused_on_the_claim_of_the_only_reachable_endpoint(shared
         async def handle_socket(self, request):
             return web.Response(status=503)
 
-    proxies = [ScriptedProxy(client, [BID], "rate_limited"), UnavailableProxy(), UnavailableProxy()]
-    with pytest.raises(furrow.OutcomeUnknownError):
+    proxies = [ScriptedProxy(client, [BID, NOOP], "rate_limited"), UnavailableProxy(), UnavailableProxy()]
+    with pytest.raises(furrow.OutcomeUnknownError) as error:
         run_with_proxies(shared_localnet, key, proxies, lambda other: other.execute_actions(BID), outcome_timeout_s=3)
-    assert proxies[0].kept_requests
+    assert proxies[0].kept_requests and not isinstance(error.value, FINAL_ERRORS)
 
 
 def test_market_maker_cancels_its_quotes_before_a_refused_requote_expires(shared_localnet, client, key, tmp_path):
@@ -522,7 +479,7 @@ def test_market_maker_cancels_its_quotes_before_a_refused_requote_expires(shared
         command[2] = ",".join(proxy.url for proxy in proxies)
         with subprocess.Popen(command, env=EXAMPLE_ENVIRONMENT, stderr=subprocess.PIPE, text=True) as maker:
             try:
-                await wait_for_condition(lambda: any(len(request.actions) == 1 for request in requests))
+                await wait_for_condition(lambda: any(request.is_cancel_only() for request in requests))
             finally:
                 maker.kill()
             return maker.stderr.read()
@@ -534,7 +491,6 @@ def test_market_maker_cancels_its_quotes_before_a_refused_requote_expires(shared
 
 def test_market_maker_keeps_quotes_that_another_endpoint_accepts(shared_localnet, client, key):
     example = runpy.run_path(PACKAGE_DIRECTORY / "examples/market_maker.py")
-    example["MarketMaker"].replace_quotes.__globals__["REFUSAL_CHECK_INTERVAL_S"] = TIMEOUT_S
 
     async def run_scenario(other):
         arguments = argparse.Namespace(market=0, half_spread="0.50", quantity="0.1")
@@ -563,23 +519,46 @@ def test_market_maker_repeats_its_last_cancel_after_the_expiry(shared_localnet, 
     run_with_proxies(shared_localnet, key, [proxy], run_scenario, request_lifetime_s=3, max_faulty_endpoints=0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only another node can disprove a refusal")
-def test_order_that_the_only_endpoint_refuses_cannot_execute(shared_localnet, client, key):
-    proxies = [ScriptedProxy(client, [BID])]
-    with pytest.raises(furrow.RequestRefusedError) as refusal:
-        run_with_proxies(shared_localnet, key, proxies, lambda other: other.execute_actions(BID), order_lifetime_s=30)
-    assert client.submit_request(refusal.value.request).exception(TIMEOUT_S) is not None
+def test_stored_request_reports_the_version_that_executed(shared_localnet, client, key):
+    """The order's first version commits unseen, after the client has signed another."""
+    proxy = ScriptedProxy(client, [BID], "accepted")
+    proxy.filter_frame = lambda frame: None if isinstance(frame, frames.CommittedFrame) else frame
 
-
-def test_held_request_does_not_execute_after_a_later_one(shared_localnet, client, key):
     async def run_scenario(other):
-        (await other.submit_request(request := other.sign_actions(WITHDRAWAL))).cancel()
-        later_result = await other.execute_actions(furrow.Withdraw(8))
-        result = await asyncio.wrap_future(client.submit_request(request))
-        assert result.height <= later_result.height or result.events[0].reason == "already_cancelled"
+        future = await other.submit_request(other.sign_actions(BID))
+        await wait_for_condition(lambda: len({request.request_id for request in proxy.kept_requests}) > 1)
+        assert await release_request(shared_localnet, proxy.kept_requests[0]) == "committed"
+        await other.close()
+        return pickle.dumps(future.exception().request)
+
+    request = pickle.loads(run_with_proxies(shared_localnet, key, [proxy], run_scenario, order_lifetime_s=30))
+    result = client.submit_request(request).result(TIMEOUT_S)
+    assert result.request_id == request.request_id == proxy.kept_requests[0].request_id
+
+
+def test_cancel_all_ends_the_orders_of_an_earlier_client_with_the_same_session_nonce(shared_localnet, client, key):
+    async def submit_order(other):
+        (await other.submit_request(other.sign_actions(BID))).cancel()
+        await wait_for_condition(lambda: proxy.kept_requests)
+
+    proxy, settings = ScriptedProxy(client, [BID], "accepted"), {"session_nonce": 7, "order_lifetime_s": 30}
+    run_with_proxies(shared_localnet, key, [proxy], submit_order, **settings)
+    run_with_proxies(shared_localnet, key, [proxy], lambda other: other.execute_actions(furrow.CancelAll()), **settings)
+    assert run_async(release_request(shared_localnet, proxy.kept_requests[0])) == "superseded"
+
+
+@pytest.mark.parametrize("is_same_key", [True, False])
+def test_held_request_does_not_execute_after_a_later_one(shared_localnet, client, key, is_same_key):
+    trade_key = furrow.generate_key().as_trade_key(key.public_key)
+    client.execute_actions(furrow.AddTradeKey(trade_key.public_key)).raise_for_rejection()
+
+    async def run_scenario(other):
+        requests = other.sign_actions(WITHDRAWAL), other.sign_actions(BID, key=key if is_same_key else trade_key)
+        assert list(map(type, await submit_requests(other, *requests))) == [furrow.RequestExpiredError, furrow.Result]
+        assert await release_request(shared_localnet, proxy.kept_requests[0]) == "superseded"
 
     proxy = ScriptedProxy(client, [WITHDRAWAL], "accepted")
-    run_with_proxies(shared_localnet, key, [proxy], run_scenario, request_lifetime_s=30)
+    run_with_proxies(shared_localnet, key, [proxy], run_scenario, request_lifetime_s=30, order_lifetime_s=30)
 
 
 class PausedProxy(Proxy):
@@ -601,7 +580,8 @@ def test_cancel_commits_behind_33_faulty_endpoints(shared_localnet, client, key,
 
 def test_stream_tries_paused_endpoints_concurrently(shared_localnet, key):
     async def list_used_endpoints(client):
-        books, endpoints = client.stream_book(0), set()
+        # A proven book starts with a query, which would find the responsive endpoint before the stream does.
+        books, endpoints = client.stream_book(0, depth=None), set()
         read = asyncio.ensure_future(anext(books))
         await wait_for_condition(lambda: endpoints.add(books.endpoint) or read.done())
         await read
@@ -612,18 +592,14 @@ def test_stream_tries_paused_endpoints_concurrently(shared_localnet, key):
     assert endpoints <= {proxies[0].url, proxies[-1].url}
 
 
-class LateCommitError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=LateCommitError, reason="a locked block commits after an outage of any length")
-def test_no_order_commits_after_its_lifetime(start_localnet):
+def test_order_that_commits_after_an_outage_has_matched_within_its_lifetime(start_localnet):
     localnet = start_localnet("--min-block-interval-ms", 250, block_interval_ms=250)
     (key,) = create_funded_keys(localnet, 1)
     with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key) as client:
-        futures = []
+        futures = {}  # The values are the ends of the lifetimes.
         while sum(future.done() and future.exception() is None for future in futures) < 50:
-            futures.append(client.submit_request(client.sign_actions(BID)))
+            request = client.sign_actions(BID)
+            futures[client.submit_request(request)] = time.time_ns() // 10**6 + 3_000
             time.sleep(0.01)
         for validator in localnet.validators[2:]:
             validator.pause_process()
@@ -631,5 +607,6 @@ def test_no_order_commits_after_its_lifetime(start_localnet):
         undecided = [future for future in futures if not future.done()]
         for validator in localnet.validators[2:]:
             validator.resume_process()
-        if any(future.exception(TIMEOUT_S) is None for future in undecided):
-            raise LateCommitError
+        committed = [future for future in undecided if future.exception(TIMEOUT_S) is None]
+        assert committed
+        assert all(future.result().time_ms <= futures[future] for future in committed)

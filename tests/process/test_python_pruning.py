@@ -13,6 +13,11 @@ SETTINGS = ("storage.segment_bytes=20000", "storage.snapshot_interval_blocks=10"
 
 
 def is_pruned(validator, height):
+    # A node can still serve the height of the snapshot that it restored, from memory.
+    return is_unavailable(validator, height) or is_unavailable(validator, height + 1)
+
+
+def is_unavailable(validator, height):
     try:
         validator.fetch_json(f"/v1/blocks/{height}/results")
     except urllib.error.HTTPError as error:
@@ -55,13 +60,15 @@ def test_account_stream_skips_pruned_heights_only_if_they_have_no_event(start_lo
 
 
 def test_order_that_is_not_open_needs_no_history(shared_localnet, key):
-    def report_pruned(path, body):
-        return web.Response(status=410) if "/orders/" in path and body.get("status") != "open" else None
+    def report_pruned(path, _body):
+        return web.Response(status=410) if "/orders/" in path and "/proofs/" not in path else None
 
     async def run_scenario(client):
         await client.execute_actions(furrow.PlaceOrder(0, "buy", 99_000, 100, 1))
         assert (await client.fetch_order(1)).price == 99_000
         assert await client.fetch_order(2) is None
+        order_id = (await client.execute_actions(furrow.CancelOrder(1))).events[0].order_id
+        assert await client.fetch_order_by_id(order_id) is None
         with pytest.raises(furrow.UnavailableError, match="retains the history"):
             await client.fetch_order_status(2)
 

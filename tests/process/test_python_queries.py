@@ -2,10 +2,7 @@
 
 import asyncio
 import json
-import os
-import signal
 import subprocess
-import time
 
 import pytest
 from aiohttp import web
@@ -17,14 +14,13 @@ from python_client_support import (
     Proxy,
     QueryProxy,
     create_funded_keys,
-    decode_request,
     list_endpoints,
     make_example_command,
     make_trade,
     run_behind_proxy,
     run_with_proxies,
-    wait_for_condition,
 )
+from python_proof_support import StateProxy, falsify_records
 
 STATE_MARKET, EXAMPLE_MARKET, CURSOR_MARKET, SLOW_MARKET, ARCHIVE_MARKET, ORACLE_MARKET = range(6)
 
@@ -56,12 +52,43 @@ def test_false_endpoint_changes_no_answer(shared_localnet, client, key, unused_k
 
     expected = run_behind_proxy(shared_localnet, key, Proxy(), read_state)
     assert all(expected)
-    assert run_behind_proxy(shared_localnet, key, QueryProxy(falsify_state), read_state) == expected
+    for proxy in (QueryProxy(falsify_state), StateProxy(falsify_records)):
+        assert run_behind_proxy(shared_localnet, key, proxy, read_state) == expected
 
 
-def test_market_maker_quotes_around_the_confirmed_mark_price(shared_localnet, key, tmp_path):
+@pytest.mark.parametrize("method_name", ["fetch_account", "fetch_order", "fetch_order_by_id", "fetch_order_status"])
+def test_commit_of_another_client_is_found_at_a_lagging_node(shared_localnet, method_name):
+    key, validator = furrow.generate_key(), shared_localnet.validators[0]
+    old_bodies = {}
+
+    def answer_from_old_state(path, _body):
+        if "latest=true" in path:
+            old_bodies.clear()
+        if not old_bodies or "/proofs/" not in path:
+            return None
+        body = old_bodies.get(path.split("?")[0])
+        return web.json_response(body, status=200 if body else 404)
+
+    def place_order():
+        with furrow.BlockingClient(list_endpoints(shared_localnet), shared_localnet.genesis_file, key) as client:
+            bridge_key = furrow.load_key(shared_localnet.description["bridge_key_file"])
+            client.execute_actions(furrow.Deposit(key.public_key, 10**10), key=bridge_key)
+            return client.execute_actions(furrow.PlaceOrder(7, "buy", 99_000, 100, 1)).events[-1].order_id
+
+    async def run_scenario(client):
+        await client.fetch_market(0)
+        for path in ("/v1/proofs/totals", f"/v1/proofs/accounts/{key.public_key.hex()}"):
+            old_bodies[path] = validator.fetch_json(path)
+        arguments = {"fetch_account": key.public_key, "fetch_order_by_id": await asyncio.to_thread(place_order)}
+        return await getattr(client, method_name)(arguments.get(method_name, 1))
+
+    proxies = [QueryProxy(answer_from_old_state)]
+    assert run_with_proxies(shared_localnet, key, proxies, run_scenario, max_state_age_s=TIMEOUT_S) is not None
+
+
+def test_market_maker_quotes_around_the_proven_mark_price(shared_localnet, key, tmp_path):
     key.save_file(tmp_path / "maker.key")
-    proxy = QueryProxy(falsify_state)
+    proxy = StateProxy(falsify_records)
 
     async def read_quotes(client):
         command = make_example_command("market_maker.py", shared_localnet, tmp_path / "maker.key")
@@ -78,83 +105,6 @@ def test_market_maker_quotes_around_the_confirmed_mark_price(shared_localnet, ke
     assert [level["price"] for level in book["bids"] + book["asks"]] == [99_950, 100_050]
 
 
-def fetch_changing_account(localnet, key):
-    """The first endpoint lies, and the `equity` differs in every answer."""
-    equities = iter(range(10**6))
-
-    def change_equity(_path, body):
-        body["equity"] = next(equities)
-
-    def falsify_and_change(path, body):
-        falsify_state(path, body)
-        change_equity(path, body)
-        body["height"] = 2**40
-
-    proxies = [QueryProxy(falsify_and_change), *(QueryProxy(change_equity) for _ in range(3))]
-    return run_with_proxies(localnet, key, proxies, furrow.Client.fetch_account, failover_timeout_s=TIMEOUT_S)
-
-
-def test_state_that_changes_too_fast_is_marked_as_unconfirmed(shared_localnet, client, key):
-    assert client.fetch_account().is_confirmed
-    account = fetch_changing_account(shared_localnet, key)
-    assert not account.is_confirmed
-    assert "collateral" not in account.confirmed_fields or account.collateral == client.fetch_account().collateral
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unconfirmed answer is that of the first endpoint")
-def test_false_endpoint_cannot_falsify_a_number_in_state_that_changes_in_every_block(shared_localnet, client, key):
-    assert fetch_changing_account(shared_localnet, key).collateral == client.fetch_account().collateral
-
-
-@pytest.mark.parametrize("has_recovered", [False, True])
-def test_stalled_state_is_not_returned_after_a_concurrent_status_change(shared_localnet, client, key, has_recovered):
-    class StalledProxy(QueryProxy):
-        """While its first answer of stalled state is in flight, it fails another call or reports its recovery."""
-
-        user = None
-        has_answered = False
-
-        async def handle_query(self, request):
-            response = await super().handle_query(request)
-            if "allow_stalled" in request.query and not self.has_answered:
-                self.has_answered = True
-                if has_recovered:
-                    await self.user._transport.fetch_status(self.url)
-                else:
-                    self.user._transport.record_failure(self.url, ConnectionError("no_quorum"))
-            return response
-
-    def freeze_state(path, body):
-        if not proxy.has_answered:
-            body.update({"last_commit_age_ms": 12_000} if path == "/v1/status" else {"collateral": 1})
-
-    def fetch_account(other):
-        proxy.user = other
-        return other.fetch_account()
-
-    account = run_with_proxies(shared_localnet, key, [proxy := StalledProxy(freeze_state)], fetch_account)
-    assert account.collateral == client.fetch_account().collateral
-
-
-@pytest.mark.parametrize("honest_endpoint_count", [0, 3])
-def test_state_of_an_isolated_validator_is_not_returned(shared_localnet, client, key, honest_endpoint_count):
-    def freeze_state(path, body):
-        body.update({"last_commit_age_ms": 12_000} if path == "/v1/status" else {"collateral": 1})
-
-    def fetch_account():
-        settings = {"max_faulty_endpoints": 0, "query_timeout_s": TIMEOUT_S if honest_endpoint_count else 1}
-        proxy = QueryProxy(freeze_state)
-        return run_behind_proxy(
-            shared_localnet, key, proxy, furrow.Client.fetch_account, honest_endpoint_count, **settings
-        )
-
-    if honest_endpoint_count:
-        assert fetch_account().collateral == client.fetch_account().collateral
-    else:
-        with pytest.raises(furrow.UnavailableError):
-            fetch_account()
-
-
 def test_state_of_a_halted_chain_is_returned(localnet):
     (key,) = create_funded_keys(localnet, 1)
     for validator in localnet.validators[:2]:
@@ -163,36 +113,6 @@ def test_state_of_a_halted_chain_is_returned(localnet):
         wait_until(lambda node=validator: node.fetch_json("/v1/status")["refusal"] == "no_quorum", "orders are refused")
     with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key) as client:
         assert client.fetch_account().collateral == client.collateral.to_units(1_000_000)
-
-
-def test_chain_id_is_checked_again_for_a_new_connection(shared_localnet, key, monkeypatch):
-    def close_connection(_path, body):
-        response = web.json_response(body | replaced_fields if "chain_id" in body else body)
-        response.force_close()
-        return response
-
-    async def run_scenario(client):
-        await client.fetch_account()
-        replaced_fields["chain_id"] = "00" * 32
-        with pytest.raises(furrow.ConfigurationError, match="reports chain_id"):
-            await client.fetch_account()
-
-    replaced_fields = {}
-    monkeypatch.setattr("furrow.transport.STATUS_LIFETIME_S", TIMEOUT_S)
-    run_with_proxies(shared_localnet, key, [QueryProxy(close_connection) for _ in range(4)], run_scenario)
-
-
-def test_chain_id_is_checked_again_after_an_idle_time(shared_localnet, key):
-    async def run_scenario(client):
-        await client.fetch_account()
-        for proxy in proxies:
-            proxy.filter_body = lambda _path, body: body.update(chain_id="00" * 32)
-        await asyncio.sleep(0.5)
-        with pytest.raises(furrow.ConfigurationError, match="reports chain_id"):
-            await client.fetch_account()
-
-    proxies = [QueryProxy(lambda _path, _body: None) for _ in range(4)]
-    run_with_proxies(shared_localnet, key, proxies, run_scenario)
 
 
 @pytest.mark.parametrize("honest_endpoint_count", [0, 3])
@@ -222,14 +142,13 @@ def test_endless_empty_pages_do_not_hang_market_history(
 
 
 def test_history_query_waits_for_an_archive_that_is_behind(shared_localnet, client, key, unused_keys):
-    result, stale_answers = make_trade(client, unused_keys.pop(), ARCHIVE_MARKET), [0] * 3
+    result, stale_answers = make_trade(client, unused_keys.pop(), ARCHIVE_MARKET), [503] * 3
 
     def report_pruned(path, _body):
         return web.Response(status=410) if "/fills" in path else None
 
-    def report_old_height(path, body):
-        if "/fills" in path and stale_answers:
-            body["height"] = stale_answers.pop()
+    def report_old_height(path, _body):
+        return web.Response(status=stale_answers.pop()) if "/fills" in path and stale_answers else None
 
     async def read_fills(other):
         await other.execute_actions(furrow.CancelAll())
@@ -258,49 +177,32 @@ def test_page_that_arrives_for_longer_than_the_failover_timeout_is_read(shared_l
     assert block.fills == result.events[:1]
 
 
-@pytest.mark.parametrize("is_paused", [True, False], ids=["paused_process", "incomplete_line"])
-def test_oracle_publisher_dates_a_line_from_before_its_delay(shared_localnet, key, is_paused):
-    publish_times_ms = {}
+def test_chain_id_is_checked_again_for_a_new_connection(shared_localnet, key, monkeypatch):
+    def close_connection(_path, body):
+        response = web.json_response(body | replaced_fields if "chain_id" in body else body)
+        response.set_status(404 if body.get("code") == "not_found" else 200)
+        response.force_close()
+        return response
 
-    class RecordingProxy(Proxy):
-        async def forward_client_frame(self, frame, upstream, socket):
-            for encoded in getattr(frame, "requests", ()):
-                (action,) = decode_request(bytes(32), encoded).actions
-                publish_times_ms[action.prices[0].price] = action.publish_time_ms
+    async def run_scenario(client):
+        await client.fetch_order_status(1)
+        replaced_fields["chain_id"] = "00" * 32
+        with pytest.raises(furrow.ConfigurationError, match="reports chain_id"):
+            await client.fetch_order_status(1)
 
-    async def run_publisher(_client):
-        key_file = shared_localnet.description["oracle_key_files"][0]
-        command = make_example_command("oracle_publisher.py", shared_localnet, key_file)
-        command[2] = proxy.url
-        with subprocess.Popen(command, env=EXAMPLE_ENVIRONMENT, stdin=subprocess.PIPE, bufsize=0) as publisher:
-            try:
-                publisher.stdin.write(b'{"M0-PERP": 1000}\n')
-                await wait_for_condition(lambda: publish_times_ms)
-                if is_paused:
-                    publisher.send_signal(signal.SIGSTOP)
-                    os.waitpid(publisher.pid, os.WUNTRACED)
-                publisher.stdin.write(b'{"M0-PERP": 1001}' + b"\n" * is_paused)
-                await asyncio.sleep(1)
-                resume_time_ms = time.time_ns() // 10**6
-                publisher.send_signal(signal.SIGCONT)
-                publisher.stdin.write(b"\n")
-                await wait_for_condition(lambda: 100_100 in publish_times_ms)
-                assert publish_times_ms[100_100] < resume_time_ms - 500
-            finally:
-                publisher.kill()
-
-    run_with_proxies(shared_localnet, key, [proxy := RecordingProxy()], run_publisher)
+    replaced_fields = {}
+    monkeypatch.setattr("furrow.transport.STATUS_LIFETIME_S", TIMEOUT_S)
+    run_with_proxies(shared_localnet, key, [QueryProxy(close_connection) for _ in range(4)], run_scenario)
 
 
-def test_oracle_publisher_publishes_the_last_line_of_a_burst(shared_localnet, client):
-    for last_price in range(1001, 1004):
-        lines = [json.dumps({f"M{ORACLE_MARKET}-PERP": price}) for price in [1000] * 19 + [last_price]]
-        for key_file in shared_localnet.description["oracle_key_files"]:
-            command = make_example_command("oracle_publisher.py", shared_localnet, key_file)
-            text = "\n".join([*lines[:9], *["[invalid"] * (last_price == 1003), *lines[9:]])
-            process = subprocess.run(
-                command, input=text, env=EXAMPLE_ENVIRONMENT, text=True, capture_output=True, timeout=TIMEOUT_S
-            )
-            assert process.returncode == (last_price == 1003), process.stderr
-        client.execute_actions(furrow.CancelAll())
-        assert client.fetch_market(ORACLE_MARKET).oracle_price == 100 * last_price
+def test_chain_id_is_checked_again_after_an_idle_time(shared_localnet, key):
+    async def run_scenario(client):
+        await client.fetch_order_status(1)
+        for proxy in proxies:
+            proxy.filter_body = lambda _path, body: body.update(chain_id="00" * 32)
+        await asyncio.sleep(0.5)
+        with pytest.raises(furrow.ConfigurationError, match="reports chain_id"):
+            await client.fetch_order_status(1)
+
+    proxies = [QueryProxy(lambda _path, _body: None) for _ in range(4)]
+    run_with_proxies(shared_localnet, key, proxies, run_scenario)

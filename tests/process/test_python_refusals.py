@@ -1,6 +1,7 @@
 """The Python client's orders are current or refused, its cancels are retried, and its errors can be acted on."""
 
 import asyncio
+import json
 import pickle
 import time
 from collections.abc import Callable
@@ -56,10 +57,38 @@ def test_connected_client_refuses_orders_throughout_an_outage(localnet: Localnet
         for validator in localnet.validators[2:]:
             validator.kill_process()
         wait_for_refusal(localnet.validators[:2])
-        with pytest.raises(furrow.RequestRefusedError, match="no_quorum"):
-            client.execute_actions(BID)
+        # A copy of this order may be sent, and then only the resumed chain can decide it.
+        updates = []
+        first_order = client.submit_request(client.sign_actions(BID), updates.append)
+        wait_until(lambda: len(updates) == 2 or first_order.done(), "both validators refuse the order")
         with pytest.raises(furrow.RequestRefusedError, match=r"no_quorum.*was not sent"):
             client.execute_actions(BID)
+        for validator in localnet.validators[2:]:
+            validator.restart_process()
+        assert first_order.exception(TIMEOUT_S).code == "no_quorum"
+
+
+def test_order_fails_and_cancel_waits_unsigned_while_the_latest_block_is_old(start_localnet, tmp_path) -> None:
+    (tmp_path / "parameters.json").write_text(json.dumps({"max_request_lifetime_ms": 30_000}))
+    localnet = start_localnet("--parameters", tmp_path / "parameters.json")
+    (key,) = create_funded_keys(localnet, 1)
+    for validator in localnet.validators[2:]:
+        validator.kill_process()
+    time.sleep(16)
+    with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key) as client:
+        cancel = client.submit_request(client.sign_actions(furrow.CancelAll()))
+        with pytest.raises(furrow.RequestRefusedError, match="without a signature.*no_quorum"):
+            client.execute_actions(BID)
+        for validator in localnet.validators[2:]:
+            validator.restart_process()
+        cancel.result(TIMEOUT_S).raise_for_rejection()
+
+
+def test_single_endpoint_names_a_permanent_refusal_but_cannot_confirm_it(shared_localnet: Localnet) -> None:
+    endpoint, key = list_endpoints(shared_localnet)[0], furrow.generate_key()
+    with furrow.BlockingClient(endpoint, shared_localnet.genesis_file, key) as client:
+        error = client.submit_request(client.sign_actions(BID)).exception(TIMEOUT_S)
+    assert type(error) is furrow.OutcomeUnknownError and "deposit collateral first" in str(error)
 
 
 def test_orders_behind_a_retried_cancel_do_not_wait_at_paused_validators(localnet: Localnet) -> None:
@@ -96,7 +125,7 @@ def test_order_beyond_the_allowance_says_when_to_retry(
     client: furrow.BlockingClient, shared_localnet: Localnet
 ) -> None:
     key = furrow.generate_key()
-    client.execute_actions(furrow.Transfer(key.public_key, client.collateral.to_units(10)))
+    client.execute_actions(furrow.TransferAndCreateAccount(key.public_key, client.collateral.to_units(10)))
     allowance = client.fetch_account(key.public_key).remaining_allowance
     orders = [furrow.PlaceOrder(0, "buy", 99_000, 1, index, "immediate_or_cancel") for index in range(allowance)]
     shared_localnet.wait_until_ready(client.execute_actions(*orders, key=key).height)
@@ -108,7 +137,7 @@ def test_order_beyond_the_allowance_says_when_to_retry(
 
 def test_account_without_refill_gets_no_retry_time(client: furrow.BlockingClient, shared_localnet: Localnet) -> None:
     key = furrow.generate_key()
-    client.execute_actions(furrow.Transfer(key.public_key, 1))
+    client.execute_actions(furrow.TransferAndCreateAccount(key.public_key, 1))
     shared_localnet.wait_until_ready(client.execute_actions(BID, key=key).height)
     with pytest.raises(furrow.RequestRefusedError, match="rate_limited") as error:
         client.execute_actions(*[BID] * 256, key=key)
@@ -150,8 +179,8 @@ def test_caller_can_wait_for_a_refused_order(shared_localnet: Localnet, key: fur
 def test_cancel_waits_neither_for_a_retry_delay_nor_for_capacity(
     shared_localnet: Localnet, key: furrow.Key, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    for name in ("RETRY_DELAY_S", "MAX_RETRY_DELAY_S"):
-        monkeypatch.setattr(f"furrow.submitter.{name}", 2 * TIMEOUT_S)
+    for name in ("MIN_RETRY_DELAY_S", "MAX_RETRY_DELAY_S"):
+        monkeypatch.setattr(f"furrow.account_sender.{name}", 2 * TIMEOUT_S)
 
     async def run_scenario(client: furrow.Client) -> None:
         order = await proxy.submit_refused_order(client)

@@ -1,75 +1,93 @@
-"""A request of `sign_actions` has only one signed form, whichever thread or process first needs it."""
+"""An exported request has only one signed form, whichever thread or process first needs it."""
 
 import os
 import pickle
-import time
+
+import pytest
 
 import furrow
-from furrow.deferred_request import DeferredRequest, prepare_submission
-from furrow.session import MAX_ODD_NONCE_EXPIRIES, Session
+from furrow.actions import Sequence
+from furrow.requests import RequestDraft, check_request, sign_drafts
+from request_order_checker import decode_session_request
 
 CHAIN_ID = bytes(32)
 KEY = furrow.generate_key()
+BID = furrow.PlaceOrder(0, "buy", 1, 1, 1)
 
 
-def make_request(action, session=None, expiry_ms=2**50):
-    return DeferredRequest(session or Session(CHAIN_ID, False), KEY, [action], expiry_ms)
+def make_draft(*actions):
+    return RequestDraft(KEY, CHAIN_ID, actions, 2**50, 2**50)
+
+
+def make_request(action):
+    return furrow.Request.from_draft(make_draft(action))
 
 
 def test_request_keeps_the_actions_of_the_call():
     request = make_request(action := furrow.Withdraw(7))
     action.amount = 8
-    assert request == furrow.sign_request(KEY, CHAIN_ID, [furrow.Withdraw(7)], request.expiry_ms, request.nonce)
+    nonce = decode_session_request(request.encoded).nonce
+    assert request == furrow.sign_request(KEY, CHAIN_ID, [furrow.Withdraw(7), Sequence(1, 0)], request.expiry_ms, nonce)
     assert pickle.loads(pickle.dumps(request)) == request
+    assert pickle.loads(pickle.dumps(request)).actions == request.actions == [furrow.Withdraw(7)]
 
 
-def test_submission_keeps_an_id_that_was_read():
-    request = make_request(furrow.Withdraw(7))
-    request_id = request.request_id
-    prepare_submission(request, Session(CHAIN_ID, False))
-    assert request.request_id == request_id
-
-
-def test_call_that_interrupts_the_signing_gets_the_same_id():
-    session, request_ids = Session(CHAIN_ID, False), []
-    request = make_request(furrow.Withdraw(7), session)
+def test_call_that_interrupts_the_signing_gets_the_same_id(monkeypatch):
+    request, request_ids = make_request(furrow.Withdraw(7)), []
 
     def interrupt_signing(*arguments):
-        del session.sign_draft
+        monkeypatch.undo()
         request_ids.append(request.request_id)
-        return session.sign_draft(*arguments)
+        return RequestDraft.sign_payload(*arguments)
 
-    session.sign_draft = interrupt_signing
+    monkeypatch.setattr(RequestDraft, "sign_payload", interrupt_signing)
     assert [request.request_id] == request_ids
 
 
-def test_forked_process_gets_the_same_id():
-    request = make_request(furrow.Withdraw(7))
-    read_descriptor, write_descriptor = os.pipe()
+def test_forked_process_can_use_only_an_exported_request():
+    unsigned, exported = make_request(furrow.Withdraw(7)), make_request(furrow.Withdraw(7))
+    request_id = exported.request_id
     if (process_id := os.fork()) == 0:
         try:
-            os.write(write_descriptor, request.request_id)
+            for call in (lambda: unsigned.request_id, lambda: check_request(unsigned, CHAIN_ID)):
+                with pytest.raises(furrow.InvalidInputError, match="before a fork"):
+                    call()
+            check_request(exported, CHAIN_ID)
+            os._exit(exported.request_id != request_id)
         finally:
-            os._exit(0)
-    os.close(write_descriptor)
-    os.waitpid(process_id, 0)
-    with open(read_descriptor, "rb") as child_output:
-        assert child_output.read() == request.request_id
+            os._exit(1)
+    assert os.waitpid(process_id, 0)[1] == 0
 
 
-def test_equal_cancels_with_one_expiry_get_distinct_ids_while_an_order_is_unsent():
-    session, request_ids = Session(CHAIN_ID, False), set()
-    assert make_request(furrow.PlaceOrder(0, "buy", 1, 1, 1), session).encoded
-    expiry_ms, cancel_count = time.time_ns() // 10**6 + 20_000, MAX_ODD_NONCE_EXPIRIES + 10
-    for _ in range(cancel_count):
-        prepare_submission(cancel := make_request(furrow.CancelAll(), session, expiry_ms), session)
-        session.end_submission(cancel)
-        request_ids.add(cancel.request_id)
-    assert len(request_ids) == cancel_count
+def test_equal_exported_requests_have_distinct_sessions():
+    assert len({decode_session_request(make_request(furrow.CancelAll()).encoded).nonce for _ in range(100)}) == 100
 
 
-def test_export_signs_no_other_request():
-    session = Session(CHAIN_ID, False)
-    requests = [make_request(furrow.Withdraw(7), entry) for entry in (None, session, session, session)]
-    assert requests[2].request_id
-    assert ["request_id" in vars(request) for request in requests] == [False, False, True, False]
+def test_printing_and_comparing_export_nothing():
+    first, second = make_request(BID), make_request(BID)
+    assert (repr(first), first == second, first.get_versions()) == ("<request without a signature>", False, [])
+
+
+def test_request_with_several_versions_is_stored_whole_and_has_no_single_id():
+    request = make_request(BID)
+    first, second, third = (request.draft.sign_payload(1, Sequence(3, after)) for after in range(3))
+    assert request.set_first_version(first) and request.add_version(second)
+    with pytest.raises(furrow.InvalidInputError, match="no single id"):
+        assert request.request_id
+    assert not request.add_version(third)
+    assert pickle.loads(pickle.dumps(request)).get_versions() == [first, second]
+
+
+def test_each_request_of_a_batch_names_its_predecessor():
+    requests = [decode_session_request(request.encoded) for request in sign_drafts([make_draft(BID)] * 3)]
+    assert [(request.number, request.after) for request in requests] == [(1, 0), (2, 1), (3, 2)]
+    assert len({request.nonce for request in requests}) == 1
+
+
+def test_invalid_use_of_sessions_names_its_cause():
+    with pytest.raises(furrow.InvalidInputError, match="has a Sequence"):
+        make_draft(BID, Sequence(1, 0))
+    with pytest.raises(furrow.InvalidInputError, match="deposits or oracle prices"):
+        sign_drafts([make_draft(furrow.Deposit(KEY.public_key, 1))])
+    with pytest.raises(furrow.InvalidInputError, match="session_nonce"):
+        furrow.Settings(session_nonce=-1)

@@ -9,12 +9,15 @@ import pytest
 from aiohttp import web
 
 import furrow
-from furrow import book, frames, streams, subscription
+from furrow import frames, height_search, monitor, streams, subscription
+from localnet import TIMEOUT_S
 from python_client_support import (
     Proxy,
     QueryProxy,
     collect_events,
     collect_events_through,
+    create_funded_keys,
+    list_endpoints,
     make_trade,
     run_behind_proxy,
     run_with_proxies,
@@ -77,11 +80,11 @@ def test_cursor_with_a_false_sequence_number_is_an_error(shared_localnet, client
         run_behind_proxy(shared_localnet, key, Proxy(), lambda other: collect_events(other.stream_account(cursor), 1))
 
 
-def test_failure_of_the_audit_ends_the_stream(client, monkeypatch):
-    async def run_audits(_self):
+def test_unexpected_exception_ends_the_stream(client, monkeypatch):
+    async def open_channels(_self, _endpoint):
         raise ZeroDivisionError
 
-    monkeypatch.setattr(streams.AccountSubscription, "_run_audits", run_audits)
+    monkeypatch.setattr(streams.AccountSubscription, "open_channels", open_channels)
     with pytest.raises(ZeroDivisionError):
         next(client.stream_account())
 
@@ -146,33 +149,55 @@ def test_errors_of_a_passed_cursor_do_not_end_the_stream(shared_localnet, client
     run_with_proxies(shared_localnet, key, [*(Proxy(report_pruned) for _ in range(3)), archive], run_scenario)
 
 
-def test_book_height_does_not_decrease_after_a_failover(shared_localnet, key, monkeypatch):
-    monkeypatch.setattr(book, "MAX_LAG_S", 0)
+def test_stream_of_a_client_with_a_fast_clock_starts_at_the_call(
+    shared_localnet, client, key, unused_keys, monkeypatch
+):
+    clock = types.SimpleNamespace(time_ns=lambda: time.time_ns() + 60 * 10**9, monotonic=time.monotonic)
+    monkeypatch.setattr(height_search, "time", clock)
 
-    def lower_height(frame):
-        return dataclasses.replace(frame, from_height=1) if isinstance(frame, frames.SubscribedFrame) else frame
+    async def run_scenario(other):
+        updates = other.stream_trades(3)
+        result = await asyncio.to_thread(make_trade, client, unused_keys.pop(), 3)
+        await asyncio.to_thread(shared_localnet.wait_until_ready, result.height)
+        assert await collect_events_through(updates, result.height) == result.events[:1]
 
-    async def read_heights(client):
-        books = client.stream_book(2)
-        heights = [(await anext(books)).height]
-        proxies[0].filter_frame = lambda _frame: frames.RefusedFrame([], "recovering", 0, "")
-        while books.endpoint != proxies[2].url:
-            heights.append((await anext(books)).height)
-        return heights
-
-    proxies = [Proxy(), Proxy(lower_height), Proxy()]
-    heights = run_with_proxies(shared_localnet, key, proxies, read_heights)
-    assert heights == sorted(heights)
+    run_with_proxies(shared_localnet, key, [Proxy() for _ in range(4)], run_scenario)
 
 
-def test_book_cannot_be_dated_in_the_future(shared_localnet, key):
-    def raise_time(frame):
-        return dataclasses.replace(frame, time_ms=2**60) if isinstance(frame, frames.StreamFrame) else frame
+def test_stream_starts_while_the_standby_endpoint_is_silent(localnet, monkeypatch):
+    monkeypatch.setattr(monitor, "IDLE_TIMEOUT_S", 0)  # The probes have stopped, as after a long outage.
+    localnet.validators[1].pause_process()
+    settings = furrow.Settings(failover_timeout_s=5)  # Each refresh of the head takes longer than it stays recent.
+    with furrow.BlockingClient(list_endpoints(localnet)[:2], localnet.genesis_file, settings=settings) as client:
+        assert client.stream_trades().read_update(TIMEOUT_S).events == []
 
-    async def read_second_book(client):
-        await anext(books := client.stream_book(2))
-        return await anext(books)
 
-    assert (
-        run_with_proxies(shared_localnet, key, [Proxy(raise_time)], read_second_book).time_ms / 1000 < time.time() + 1
-    )
+def test_stream_starts_without_the_standby_endpoint(localnet):
+    key, taker = create_funded_keys(localnet, 2)
+    localnet.validators[1].kill_process()
+    with furrow.BlockingClient(list_endpoints(localnet)[:2], localnet.genesis_file, key) as client:
+        updates = client.stream_trades(0)
+        expected = make_trade(client, taker, 0).events[:1]
+        while not (events := updates.read_update(TIMEOUT_S).events):
+            pass
+        assert events == expected
+
+
+def test_streams_share_the_search_for_their_start(shared_localnet, key, monkeypatch):
+    paths, poll_endpoints = [], furrow.queries.QueryRunner.poll_endpoints
+
+    def record_path(runner, path, *arguments, **options):
+        paths.append(path)
+        return poll_endpoints(runner, path, *arguments, **options)
+
+    async def run_scenario(client):
+        streams = [client.stream_prices(market) for market in range(8)]
+        # This blocks the event loop, so the head at the time of the calls is unknown.
+        shared_localnet.wait_until_ready(
+            shared_localnet.validators[0].fetch_json("/v1/status")["committed_height"] + 20
+        )
+        await asyncio.gather(*map(anext, streams))
+
+    monkeypatch.setattr(furrow.queries.QueryRunner, "poll_endpoints", record_path)
+    run_with_proxies(shared_localnet, key, [Proxy() for _ in range(4)], run_scenario)
+    assert 0 < len(paths) == len(set(paths))

@@ -12,6 +12,7 @@ import pytest
 
 import furrow
 from furrow import book, frames, stream_connection, streams, subscription
+from furrow.proof_records import BookQuery
 from localnet import TIMEOUT_S, Localnet
 from python_client_support import Proxy, collect_events, make_trade, run_behind_proxy, wait_for_condition
 
@@ -82,9 +83,9 @@ def test_too_many_readers_of_one_stream_are_an_error(
     client: furrow.BlockingClient, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(stream_connection, "MAX_STREAM_CONNECTIONS", 2)
-    readers = [client.stream_book(0) for _ in range(9)]
+    readers = [client.stream_trades(0) for _ in range(9)]
     with pytest.raises(furrow.StreamError, match="already open 2 times"):
-        list(map(next, readers))
+        list(map(next, readers * 2))
 
 
 def test_slow_reader_is_unsubscribed_and_misses_nothing(
@@ -112,6 +113,9 @@ class HalfSpeedProxy(Proxy):
     async def forward_server_frame(self, frame, socket) -> None:
         if isinstance(frame, frames.StreamFrame):
             await asyncio.sleep(2 * frame.time_ms / 1000 - self.start_time - time.time())
+        elif isinstance(frame, frames.StateFrame) and isinstance(frame.query, BookQuery):
+            header = frame.finality.certificate.data.committed_header
+            await asyncio.sleep(2 * header.time_ms / 1000 - self.start_time - time.time())
         await super().forward_server_frame(frame, socket)
 
 
@@ -149,10 +153,11 @@ def test_streams_leave_an_endpoint_that_is_not_current(
         for open_stream in (
             furrow.Client.stream_account,
             furrow.Client.stream_trades,
-            lambda client: client.stream_book(0),
+            lambda client: client.stream_book(0, depth=None),
         )
         for proxy in (HalfSpeedProxy(), Proxy(claim_last_height), Proxy(send_only_retractions))
     }
+    stream_openers[HalfSpeedProxy()] = lambda client: client.stream_book(0)
     with ThreadPoolExecutor(len(stream_openers)) as pool:
         list(pool.map(check_proxy, stream_openers))
 
@@ -193,7 +198,7 @@ def test_validator_cannot_choose_where_a_trade_stream_starts(
 
     class FalseStartProxy(Proxy):
         async def forward_client_frame(self, frame, upstream, socket) -> None:
-            if isinstance(frame, frames.SubscribeFrame):
+            if isinstance(frame, frames.SubscribeFrame) and isinstance(frame.stream, frames.TradeStream):
                 frame.from_height = false_height
                 subscribe_frames.append(frame)
             await super().forward_client_frame(frame, upstream, socket)
@@ -224,7 +229,7 @@ def test_validator_cannot_grow_a_stream_without_limit(
     monkeypatch.setattr(book, "MAX_BOOK_LEVELS", 8)
 
     def add_content(frame: frames.ServerFrame) -> list[frames.ServerFrame]:
-        if not isinstance(frame, frames.SubscribedFrame):
+        if not isinstance(frame, frames.SubscribedFrame) or isinstance(frame.stream, frames.StateStream):
             return [frame]
         if kind == "book_levels":
             frame.book.bids += [furrow.BookLevel(price, 1, 1) for price in range(9)]
@@ -232,7 +237,7 @@ def test_validator_cannot_grow_a_stream_without_limit(
         return [frame, *(frames.PendingStreamFrame(frame.stream, 2**40, bytes([n]) * 32, [], []) for n in range(9))]
 
     async def read_until_failover(client: furrow.Client) -> None:
-        updates = client.stream_book(7) if kind == "book_levels" else client.stream_account(include_pending=True)
+        updates = client.stream_book(7, None) if kind == "book_levels" else client.stream_account(include_pending=True)
         async for _ in updates:
             if "more than 8" in caplog.text:
                 return

@@ -52,7 +52,7 @@ def test_all_kernels_commit_signatures_with_torsion_components(start_localnet: C
 
     async def withdraw_until_batches_are_verified() -> int:
         async with furrow.Client(list_endpoints(localnet), localnet.genesis_file, funder) as client:
-            transfer = furrow.Transfer(key.public_key, client.collateral.to_units(900_000))
+            transfer = furrow.TransferAndCreateAccount(key.public_key, client.collateral.to_units(900_000))
             height = (await client.execute_actions(transfer)).raise_for_rejection().height
         for index in range(MAX_ROUND_COUNT):
             localnet.wait_until_ready(height)

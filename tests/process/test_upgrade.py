@@ -17,9 +17,11 @@ import pytest
 
 import furrow
 from furrow.codec import Codec
-from furrow.proofs import EventProof, ProofVerifier
+from furrow.proof_records import EventProof
+from furrow.proofs import ProofVerifier
 from localnet import REPOSITORY_DIRECTORY, Localnet, Validator, make_command, reserve_address, run_furrow, wait_until
 from test_api import validate_value
+from test_market_data import assert_market_data_matches_events
 from tools.checker.cluster import Cluster
 from tools.checker.proofs import Chain
 from tools.checker.replay import summarize_chain
@@ -134,7 +136,7 @@ def verify_frame(verifier: ProofVerifier, frame: Any) -> dict[str, int]:
     return {receipt.request_id.hex(): header.height for receipt in receipts if receipt.request_id}
 
 
-@pytest.fixture(params=[1, 2, 3], ids="rules_version_{}".format)
+@pytest.fixture(params=[1, 2, 3, 4], ids="rules_version_{}".format)
 def network(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[OldNetwork]:
     with ExitStack() as stack:
         yield OldNetwork(tmp_path, stack, request.param)
@@ -247,5 +249,29 @@ def test_localnet_resumes_and_trades_on_the_converted_state(network: OldNetwork)
         summary = summarize_chain(Cluster(Chain(network.genesis_file), urls, set()), 2)
         assert dict(summary.examples) == {}
         assert summary.check_counts["solvency"] > 0
-        assert ("correct_execution" in summary.check_counts) == (network.rules_version == 3)
+        assert "correct_execution" not in summary.check_counts  # The model has only the current rules.
         assert summary.check_counts["gapless_sequences"] > 0
+        assert_market_data_matches_events(localnet)
+
+
+def test_python_client_labels_the_trades_of_the_old_rules_as_unverified(network: OldNetwork) -> None:
+    parameters = ("--parameters", network.directory / "parameters.json")
+    with Localnet(network.directory, *parameters, block_interval_ms=100, market_count=3) as localnet:
+        localnet.wait_until_ready(network.last_height + 1)
+        with network.connect_client(localnet.validators[0]) as client:
+            market = client.get_market(0)
+            prices = furrow.UpdateOraclePrices(int(time.time() * 1000), [market.make_oracle_price("1000")])
+            for key_file in localnet.description["oracle_key_files"]:
+                client.execute_actions(prices, key=furrow.load_key(key_file)).raise_for_rejection()
+            height = client.execute_actions(market.make_order("sell", "1001", "1")).raise_for_rejection().height
+            blocks = list(client.iterate_trades(market))[::-1]
+            updates = (update for update in client.stream_trades(market, furrow.Cursor()) if update.events)
+            for block, update in zip(blocks, updates, strict=False):
+                assert (update.height, update.events) == (block.height, block.events)
+                assert block.height > network.last_height or not (block.is_verified or update.is_verified)
+            assert (blocks[0].is_verified, blocks[-1].is_verified, blocks[-1].height) == (False, True, height)
+            for index in range(3):
+                assert any(update.is_verified for update in client.stream_prices(index, furrow.Cursor()))
+            account = client.fetch_account()
+            expected = localnet.validators[0].fetch_json(f"/v1/accounts/{account.owner.hex()}")
+            assert (account.collateral, account.is_verified) == (expected["collateral"], True)

@@ -1,51 +1,28 @@
 """Tests the page that each validator serves, in headless Chromium."""
 
 import contextlib
+import gzip
 import json
-import os
 import select
-import shutil
 import socket
 import socketserver
 import subprocess
-import tempfile
 import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import urlsplit
+from urllib.request import Request, urlopen
 
 import pytest
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
 import furrow
+from browser_support import MARKUP, is_visible, limit_bandwidth, open_page, read_texts, wait_for_element
 from follower_node import create_follower_key, start_follower
 from localnet import REPOSITORY_DIRECTORY, reserve_address, wait_until
 from python_client_support import create_funded_keys
-
-MARKUP = '<img src="x" id="injected">'
-CHROMIUM_ARGUMENTS = (
-    *("--headless", "--disable-gpu", "--disable-dev-shm-usage", "--no-first-run", "--disable-quic"),
-    *("--disable-background-networking", "--disable-component-update", "--disable-sync"),
-)
-
-
-@pytest.fixture(scope="module")
-def browser() -> Iterator[webdriver.Chrome]:
-    options = webdriver.ChromeOptions()
-    for argument in CHROMIUM_ARGUMENTS:
-        options.add_argument(argument)
-    if os.geteuid() == 0:  # Chromium refuses to start its sandbox as root.
-        options.add_argument("--no-sandbox")
-    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
-    # Chromium leaves files in TMPDIR, whose path must be short enough for a socket address.
-    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
-        service = Service(shutil.which("chromedriver"), env={**os.environ, "TMPDIR": directory})
-        with webdriver.Chrome(service=service, options=options) as driver:
-            yield driver
 
 
 class ReverseProxy(socketserver.ThreadingTCPServer):
@@ -98,34 +75,6 @@ def start_nginx(directory: Path, upstream_url: str) -> Iterator[str]:
         stack.callback(stack.enter_context(subprocess.Popen(command)).kill)
         wait_until((directory / "nginx.pid").exists, "nginx listens")
         yield f"http://{address}/furrow/"
-
-
-def open_page(browser: webdriver.Chrome, url: str, width: int = 1400) -> None:
-    browser.get("about:blank")
-    browser.get_log("browser")
-    metrics = {"width": width, "height": 800, "deviceScaleFactor": 1, "mobile": False}
-    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
-    browser.get(url)
-
-
-def read_texts(browser: webdriver.Chrome, selector: str) -> list[str]:
-    script = "return [...document.querySelectorAll(arguments[0])].map((element) => element.textContent)"
-    return browser.execute_script(script, selector)
-
-
-def wait_for_element(browser: webdriver.Chrome, selector: str, text: str = "") -> None:
-    wait_until(lambda: any(text in found for found in read_texts(browser, selector)), f"{selector} shows {text!r}")
-
-
-def is_visible(browser: webdriver.Chrome, selector: str) -> bool:
-    """Whether the first match is neither covered, clipped nor truncated."""
-    script = """
-        const element = document.querySelector(arguments[0]);
-        const { x, y, width, height } = element.getBoundingClientRect();
-        const isOnTop = element.contains(document.elementFromPoint(x + width / 2, y + height / 2));
-        return isOnTop && element.scrollWidth <= element.clientWidth;
-    """
-    return browser.execute_script(script, selector)
 
 
 def test_shows_live_data_and_keeps_names_as_text(start_localnet, browser, tmp_path):
@@ -391,3 +340,63 @@ def test_layout_fits_each_width_and_names_a_validator_that_is_down(start_localne
         assert is_visible(browser, "#identity")
         wait_until(lambda: is_visible(browser, "#pipeline .committed"), "a committed block is in view")
     assert browser.find_element("id", "market").size["height"] >= 44
+
+
+def test_markets_and_book_load_over_a_slow_link_from_a_url_with_parameters(start_localnet, browser):
+    localnet = start_localnet(market_count=400)
+    order = ("--market", "M0-PERP", "--side", "buy", "--price", "987.65", "--quantity", 1)
+    localnet.run_client("order", "place", "--key", localnet.create_funded_key("trader"), *order)
+    api_url = localnet.validators[0].api_url
+    with limit_bandwidth(browser, bits_per_s=400_000):
+        for path in ("/?utm_source=x", "/trade.html?utm_source=x"):
+            open_page(browser, api_url + path)
+            wait_for_element(browser, "#condition.healthy")
+            assert len(read_texts(browser, "#market option")) == 400
+            wait_for_element(browser, "#bids td", "987.65")
+    for path in ("/v1/genesis", "/v1/markets", "/trade.js"):
+        bodies = {}
+        for coding in ("br, GZIP;q=0.5", "gzip;q=0, identity"):
+            with urlopen(Request(api_url + path, headers={"Accept-Encoding": coding})) as response:
+                bodies[response.headers["Content-Encoding"]] = response.read()
+        assert gzip.decompress(bodies["gzip"])[-1000:] == bodies[None][-1000:]
+        assert len(bodies["gzip"]) < len(bodies[None]) / 2
+
+
+def test_halt_is_shown_despite_a_selection_a_restart_or_a_follower(start_localnet, browser, tmp_path):
+    localnet = start_localnet(*create_follower_key(tmp_path / "follower"))
+    with start_follower(localnet, tmp_path / "follower", [1]) as follower:
+        follower.wait_until_ready()
+        open_page(browser, localnet.validators[0].api_url)
+        wait_for_element(browser, "#quorum", "4 of 4")
+        browser.execute_script("getSelection().selectAllChildren(document.querySelector('#validators .name'))")
+        for validator in localnet.validators[2:]:
+            validator.pause_process()
+        halt_time = time.monotonic()
+        wait_until(lambda: len(read_texts(browser, "#validators .down")) == 2, "two validators are shown as down")
+        assert browser.execute_script("return getSelection().toString()") == "validator-0"
+
+        localnet.validators[0].kill_process()
+        wait_for_element(browser, "#condition", "unreachable")
+        localnet.validators[0].restart_process()
+        min_age_s = time.monotonic() - halt_time
+        wait_for_element(browser, "#commit-age", "s ago")
+        assert float(read_texts(browser, "#commit-age")[0].split()[0]) >= min_age_s - 1
+        assert read_texts(browser, "#committed-height") != ["0"]
+
+        open_page(browser, follower.api_url)
+        wait_for_element(browser, "#condition.unhealthy", "no commit for")
+
+
+def test_counts_are_blank_during_a_restore(browser, proxy):
+    open_page(browser, proxy.url)
+    wait_for_element(browser, "#condition.healthy")
+    browser.execute_script("""
+        const fetchFromNode = fetch;
+        window.fetch = async (path, options) => {
+          const body = await (await fetchFromNode(path, options)).json();
+          Object.assign(body.status ?? {}, { committed_height: 0, syncing: true, sync_progress: "restoring" });
+          return Response.json(body);
+        };
+    """)
+    wait_for_element(browser, "#condition", "restoring")
+    assert set(read_texts(browser, "#committed-height, #commit-age, #resting-orders, #trade-count")) == {"–"}

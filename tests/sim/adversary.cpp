@@ -111,11 +111,13 @@ Adversary::Strategy Adversary::draw_strategy() {
                             Behavior::stale_parents, Behavior::withheld_certificates, Behavior::withheld_payloads,
                             Behavior::unavailable_payloads, Behavior::understated_sizes, Behavior::expensive_blocks,
                             Behavior::censored_batches, Behavior::withheld_proposals, Behavior::stretched_terms,
-                            Behavior::late_certificates, Behavior::repeated_batches, Behavior::false_hand_overs}));
+                            Behavior::late_certificates, Behavior::repeated_batches, Behavior::false_hand_overs,
+                            Behavior::early_proposals}));
   }
   // Without the adversary's votes, an honest leader needs every honest vote.
   if (random.draw_chance(75))
-    strategy.push_back(random.draw_one_of({Behavior::selective_votes, Behavior::withheld_votes}));
+    strategy.push_back(
+        random.draw_one_of({Behavior::selective_votes, Behavior::withheld_votes, Behavior::partial_votes}));
   if (random.draw_chance(30)) strategy.push_back(Behavior::false_timeouts);
   if (random.draw_chance(30)) strategy.push_back(static_cast<Behavior>(random.draw_below(liar::kBehaviorCount)));
   return strategy;

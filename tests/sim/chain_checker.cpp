@@ -1,5 +1,7 @@
 #include "sim/chain_checker.h"
 
+#include "protocol/change_rules.h"
+
 namespace furrow::sim {
 
 ChainChecker::ChainChecker(HostEnvironment& environment, const Hosts& hosts, SignatureChecker& signature_checker,
@@ -66,6 +68,13 @@ void ChainChecker::append_block(const ExecutedBlock& block, std::shared_ptr<cons
     return simulator_.report_violation("agreement: the block committed at height {} does not extend height {}",
                                        header.height, last_header_.height);
   }
+  const Chain& chain = environment_.epochs.get_latest_chain();
+  if (header.height < chain.get_first_height(chain.get_epoch().first_term) ||
+      (certificate && !verify_certificate(chain, environment_.verifier, *certificate))) {
+    return simulator_.report_violation("epoch: height {} was not committed by epoch {}", header.height,
+                                       chain.get_epoch().number);
+  }
+  if (full_block.block->epoch_end) end_epoch(full_block.block, certificate.get());
   if (reference_executor_.execute_block(full_block, std::move(certificate)) != header) {
     return simulator_.report_violation("replay: height {} differs from a replay of the committed blocks",
                                        header.height);
@@ -77,6 +86,24 @@ void ChainChecker::append_block(const ExecutedBlock& block, std::shared_ptr<cons
   listener_(block);
 }
 
+void ChainChecker::end_epoch(const Block& block, const QuorumCertificate* certificate) {
+  EpochHistory& epochs = environment_.epochs;
+  Result<void> validity =
+      verify_change(epochs.get_latest_chain(), environment_.verifier, block->epoch_end->signed_change, block->time_ms);
+  if (certificate == nullptr) validity = Error{"a certificate commits a descendant"};
+  if (validity) validity = epochs.add_certified_proof({block, *certificate});
+  if (!validity)
+    return simulator_.report_violation("epoch: the closing block at height {}: {}", block->height,
+                                       validity.error().message);
+  simulator_.write_trace("epoch {} starts after height {}", epochs.get_latest_number(), block->height);
+  ++statistics_.epochs;
+}
+
+Result<ExecutionHeader> ChainChecker::verify_finality(const FinalityProof& proof) const {
+  FURROW_RETURN_IF_ERROR(environment_.epochs.verify_commit_certificate(environment_.verifier, proof.certificate));
+  return verify_header_chain(proof);
+}
+
 void ChainChecker::check_header(Host& host, const ExecutionHeader& header) {
   const auto expected = headers_.find(header.height);
   if (expected == headers_.end() || expected->second != header) {
@@ -86,6 +113,7 @@ void ChainChecker::check_header(Host& host, const ExecutionHeader& header) {
 }
 
 void ChainChecker::check_report(Host& host, const StoreCommit& commit) {
+  if (!checks_reports_) return;
   FinalityProof finality{.certificate = *commit.certificate};
   for (const ExecutedBlock& block : commit.blocks) finality.headers.push_back(block.committed.header);
   finality.headers.pop_back();
@@ -135,8 +163,7 @@ void ChainChecker::check_opened_storage(Host& host, const StorageOpened& opened)
   const Height height = *reported_heights.rbegin();
   const CommittedHistory& history = *host.get_view().history;
   const auto finality = history.read_finality(height);
-  const auto header =
-      finality ? verify_finality(environment_.chain, environment_.verifier, *finality) : finality.error();
+  const auto header = finality ? verify_finality(*finality) : finality.error();
   const bool is_served = header && *header == headers_.at(height) && history.read_block(height);
   const bool may_be_pruned = environment_.options.storage.retention_bytes > 0 && opened.snapshot &&
                              opened.snapshot->certificate->get_committed_height() >= height;
@@ -194,7 +221,7 @@ void ChainChecker::settle_pending_blocks(Host& host, Height committed_height) {
 }
 
 bool ChainChecker::has_valid_results(const ProvenResults& proven) const {
-  const auto header = verify_finality(environment_.chain, environment_.verifier, proven.finality);
+  const auto header = verify_finality(proven.finality);
   if (!header || *header != proven.header || proven.results->tree.get_root() != header->results_root) return false;
   return header->result_page_count == 0 ||
          verify_page(*header, make_page_proof(*proven.results, header->result_page_count - 1));

@@ -24,8 +24,10 @@ class ChainChecker final : public HostObserver {
   void observe_envelope(Host& host, const Envelope& envelope) override;
 
   [[nodiscard]] Height get_committed_height() const { return last_header_.height; }
+  [[nodiscard]] UnixTimeMs get_committed_time_ms() const { return last_header_.time_ms; }
   // Returns whether `host` serves every block up to `height` with a valid proof. A wrong answer is a violation.
   [[nodiscard]] bool check_history(Host& host, Height height);
+  void stop_checking_reports() { checks_reports_ = false; }
 
  private:
   struct HostRecord {
@@ -37,6 +39,8 @@ class ChainChecker final : public HostObserver {
 
   void check_commit(Host& host, const StoreCommit& commit);
   void append_block(const ExecutedBlock& block, std::shared_ptr<const QuorumCertificate> certificate);
+  void end_epoch(const Block& block, const QuorumCertificate* certificate);
+  [[nodiscard]] Result<ExecutionHeader> verify_finality(const FinalityProof& proof) const;
   void check_header(Host& host, const ExecutionHeader& header);
   void check_report(Host& host, const StoreCommit& commit);
   void check_durability(const StoreCommit& commit, const FullBlock& full_block);
@@ -56,6 +60,7 @@ class ChainChecker final : public HostObserver {
   ExecutionHeader last_header_;
   std::map<Height, ExecutionHeader> headers_;
   Height highest_reported_height_;
+  bool checks_reports_ = true;
   std::map<HostIndex, HostRecord> records_;
 };
 

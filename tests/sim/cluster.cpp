@@ -78,7 +78,7 @@ Cluster::Cluster(Simulator& simulator, ClusterOptions options)
   for (const PeerIndex validator : list_host_validators(options_)) {
     Host& host =
         *hosts_.emplace_back(std::make_unique<Host>(environment_, hosts_.size(), validator, signers_[validator]));
-    host.get_disk().set_sync_latency(options_.sync_latency);
+    host.set_sync_latency(options_.sync_latency);
     if (std::ranges::count(options_.twins, validator) > 0) host.make_byzantine();
   }
   install_liars(options_.liars);
@@ -117,6 +117,12 @@ void Cluster::start_processes() {
 void Cluster::delay_consensus_until_connected() {
   for (const auto& host : hosts_)
     host->stall_component(boost::mp11::mp_find<Envelope, ConsensusInput>::value, simulator_.get_time() + 1'500ms);
+}
+
+void Cluster::stop_costly_checks() {
+  std::erase(environment_.observers, &signature_checker_);
+  std::erase(environment_.observers, &resource_checker_);
+  chain_checker_.stop_checking_reports();
 }
 
 void Cluster::set_isolated(HostIndex host, bool is_isolated) {

@@ -41,6 +41,11 @@ class Cluster {
   [[nodiscard]] const ClusterOptions& get_options() const { return options_; }
   [[nodiscard]] const Chain& get_chain() const { return chain_; }
   [[nodiscard]] const crypto::Signer& get_signer(PeerIndex validator) const { return signers_[validator]; }
+  // A key that no validator has yet.
+  [[nodiscard]] const crypto::Signer& create_signer() {
+    return new_signers_.emplace_back("new validator", new_signers_.size());
+  }
+  [[nodiscard]] const EpochHistory& get_epochs() const { return environment_.epochs; }
   [[nodiscard]] Network& get_network() { return network_; }
   [[nodiscard]] const Hosts& get_hosts() const { return hosts_; }
   [[nodiscard]] Host& get_host(HostIndex index) { return *hosts_[index]; }
@@ -49,6 +54,7 @@ class Cluster {
   [[nodiscard]] const SignatureChecker& get_signature_checker() const { return signature_checker_; }
   [[nodiscard]] DemotionChecker& get_demotion_checker() { return demotion_checker_; }
   [[nodiscard]] Height get_committed_height() const { return chain_checker_.get_committed_height(); }
+  [[nodiscard]] UnixTimeMs get_committed_time_ms() const { return chain_checker_.get_committed_time_ms(); }
   [[nodiscard]] Statistics& get_statistics() { return statistics_; }
 
   void add_observer(HostObserver& observer) { environment_.observers.push_back(&observer); }
@@ -57,6 +63,9 @@ class Cluster {
   void start_processes();
   // A validator that connects late abstains in its own term and is demoted. A faulty one would then never lead.
   void delay_consensus_until_connected();
+  // Ends the checks of signatures, durability, proofs and resources, for a measurement. Agreement and the requests are
+  // still checked. expect_convergence() may not be called afterwards.
+  void stop_costly_checks();
   // Blocks or unblocks both directions between `host` and every other host.
   void set_isolated(HostIndex host, bool is_isolated);
 
@@ -76,6 +85,7 @@ class Cluster {
   Statistics statistics_;
   Traders traders_;
   std::vector<FakeSigner> signers_;
+  std::deque<FakeSigner> new_signers_;
   FakeVerifier verifier_;
   Chain chain_;
   Network network_;

@@ -42,7 +42,7 @@ CostModel::Nanoseconds CostModel::compute_cost(const Envelope& envelope, std::si
   }
   Nanoseconds request_cost{};
   if (const auto* job = find_message<BatchCheckerInput, BatchCheckJob>(envelope)) {
-    request_cost = signature_cost * count_signatures(*job) / kBatchCheckerThreadCount;
+    request_cost = signature_cost * count_signatures(*job) / (core_count == 0 ? kBatchCheckerThreadCount : 1);
   } else if (const auto* execution = find_message<ExecutionInput, ExecuteBlock>(envelope)) {
     request_cost = action_cost * count_order_equivalents(*execution->full_block.block);
   } else if (const auto* committed = find_message<ExecutionInput, ApplyCommittedBlocks>(envelope)) {
@@ -51,6 +51,9 @@ CostModel::Nanoseconds CostModel::compute_cost(const Envelope& envelope, std::si
     }
   } else if (const auto* stored = find_message<StorageInput, StoreBlock>(envelope)) {
     request_cost = written_byte_cost * stored->full_block.block->get_payload_bytes();
+  } else if (const auto* received = find_message<MempoolInput, FromPeer<MempoolPeerMessage>>(envelope)) {
+    if (const auto* message = std::get_if<BatchMessage>(&received->message))
+      request_cost = received_byte_cost * message->batch->requests.size();
   }
   return message_cost + request_cost * request_weight;
 }

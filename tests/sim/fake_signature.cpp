@@ -3,6 +3,7 @@
 #include <boost/container_hash/hash.hpp>
 
 #include "common/codec.h"
+#include "crypto/key_validation.h"
 #include "crypto/sha256.h"
 
 namespace furrow::sim {
@@ -21,7 +22,12 @@ Signature compute_signature(const PublicKey& public_key, ByteView message) {
 }  // namespace
 
 FakeSigner::FakeSigner(std::string_view role, std::size_t index)
-    : public_key_{crypto::compute_sha256(encode(as_byte_view(role), index)).bytes} {}
+    : public_key_{crypto::compute_sha256(encode(as_byte_view(role), index)).bytes} {
+  // The exchange creates an account only for a point of the curve.
+  while (role == "new validator" && !crypto::is_valid_public_key(public_key_))
+    public_key_ = {crypto::compute_sha256(public_key_.get_view()).bytes};
+  while (role != "validator" && !crypto::can_sign_requests(public_key_)) ++public_key_.bytes.back();
+}
 
 Signature FakeSigner::sign_message(ByteView message) const { return compute_signature(public_key_, message); }
 

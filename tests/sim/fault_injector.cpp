@@ -25,6 +25,7 @@ FaultInjector::FaultInjector(Cluster& cluster)
                      &FaultInjector::delay_messages,
                      &FaultInjector::stall_component,
                      &FaultInjector::slow_disk,
+                     &FaultInjector::slow_machines,
                      &FaultInjector::fail_disk,
                      &FaultInjector::lose_disk,
                      &FaultInjector::lose_disk,
@@ -100,6 +101,7 @@ std::vector<Host*> FaultInjector::heal_cluster(bool is_partial) {
     network_.set_extra_delay(index, 0us);
     host->set_clock_offset(clock_offsets_[index]);
     host->schedule_power_loss(std::nullopt);
+    host->set_slowdown(1);
     host->get_disk().set_sync_latency(cluster_.get_options().sync_latency);
     host->get_disk().set_capacity(kUnlimited);
     host->get_disk().fail_operations_from(kUnlimited);
@@ -260,6 +262,10 @@ void FaultInjector::slow_disk() {
   }
 }
 
+void FaultInjector::slow_machines() {
+  for (Host* host : draw_hosts()) host->set_slowdown(static_cast<int>(random_.draw_between(2, 10)));
+}
+
 void FaultInjector::fail_disk() {
   Host& host = draw_host();
   simulator_.write_trace("fail the disk of host {}", host.get_index());
@@ -273,13 +279,18 @@ void FaultInjector::fail_disk() {
   schedule_recovery([&host] { host.start_process(); });
 }
 
-void FaultInjector::lose_disk() {
+bool FaultInjector::try_mark_stale(Host& host) {
   const std::size_t budget = cluster_.list_honest_hosts().size() - cluster_.get_chain().get_quorum_size();
+  if (host.is_byzantine() || (stale_hosts_.size() >= budget && !stale_hosts_.contains(host.get_index()))) return false;
+  stale_hosts_.insert(host.get_index());
+  ++cluster_.get_statistics().disk_losses;
+  return true;
+}
+
+void FaultInjector::lose_disk() {
   for (Host* host : draw_hosts()) {
     const HostIndex index = host->get_index();
-    if (host->is_byzantine() || (stale_hosts_.size() >= budget && !stale_hosts_.contains(index))) continue;
-    stale_hosts_.insert(index);
-    ++cluster_.get_statistics().disk_losses;
+    if (!try_mark_stale(*host)) continue;
     stop_host(*host);
     SimulatedDisk::Image image = random_.draw_one_of({{}, backups_[index], host->get_disk().copy_image()});
     const bool is_damaged = !image.empty() && random_.draw_chance(70);

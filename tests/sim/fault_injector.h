@@ -18,6 +18,8 @@ class FaultInjector final : public HostObserver {
   void run_fault_phase(Duration duration);
   // Ends every fault, except that with `is_partial` honest hosts beyond a quorum may stay down. Returns the others.
   std::vector<Host*> heal_cluster(bool is_partial);
+  // Returns whether the faults' limit allows `host` to lose its disk now, and counts it if so.
+  bool try_mark_stale(Host& host);
 
  private:
   using Fault = void (FaultInjector::*)();
@@ -43,6 +45,7 @@ class FaultInjector final : public HostObserver {
   void delay_messages();
   void stall_component();
   void slow_disk();
+  void slow_machines();
   void fail_disk();
   void lose_disk();
   void step_clock();

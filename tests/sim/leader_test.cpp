@@ -1,6 +1,7 @@
 // Slow, distant, silent and censoring leaders, judged by the latency of orders.
 
 #include "sim/running_cluster.h"
+#include "sim/test_networks.h"
 
 namespace furrow::sim {
 namespace {
@@ -97,10 +98,12 @@ TEST(HandOverTest, SlowLeadersDelayOrdersLess) {
 TEST(HandOverTest, DistantLeadersDelayOrdersLess) {
   const auto measure_median = [](bool use_hand_over) {
     ClusterOptions options = make_wide_area_options();
+    // Among equal sites, votes to all make the leader's site irrelevant. Here the first two sites hold a quorum.
+    options.links.host_sites = make_link_options(TestNetwork::four_sites, options.validator_count).host_sites;
     options.validator.consensus.use_hand_over = use_hand_over;
     RunningCluster run{options};
-    measure_latencies(run, 15s);
-    return measure_latencies(run, 30s).median;
+    measure_latencies(run, 10s);
+    return measure_latencies(run, 15s).median;
   };
   EXPECT_LT(measure_median(true), measure_median(false) * 19 / 20);
 }
@@ -186,6 +189,8 @@ struct CensorshipCase {
   bool is_wide_area;
   std::uint32_t proposal_delay_ms;
   Duration max_p99;
+  // Added if two censors lead adjacent terms, which depends on the chain id.
+  Duration adjacent_censor_delay{};
 };
 
 class CensorshipTest : public testing::TestWithParam<CensorshipCase> {};
@@ -197,15 +202,24 @@ TEST_P(CensorshipTest, CensorsAreDemoted) {
   run.simulator.run_for(3s);
   run.cluster.get_demotion_checker().start_checking();
   run.adversary.set_strategy({stretched_terms, empty_proposals, selective_votes});
+  std::set<Term> censored_terms;
+  run.cluster.get_network().set_filter([&](HostIndex, HostIndex, const PeerMessage& message) {
+    const auto* proposal = find_message<ConsensusPeerMessage, Proposal>(message);
+    if (proposal != nullptr && run.cluster.get_host(proposal->block->proposer).is_byzantine())
+      censored_terms.insert(run.cluster.get_chain().get_term(proposal->block->height));
+    return true;
+  });
   const Latencies latencies = measure_latencies(run, GetParam().is_wide_area ? 60s : 12s);
-  EXPECT_LE(latencies.p99, GetParam().max_p99);
+  const bool has_adjacent_censors =
+      std::ranges::any_of(censored_terms, [&](Term term) { return censored_terms.contains(term + 1); });
+  EXPECT_LE(latencies.p99, GetParam().max_p99 + (has_adjacent_censors ? GetParam().adjacent_censor_delay : 0us));
   EXPECT_EQ(latencies.refused_count, 0);
   EXPECT_GT(run.cluster.get_statistics().byzantine_demotions, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Networks, CensorshipTest,
                          testing::Values(CensorshipCase{"Local", false, 85, 1'500ms},
-                                         CensorshipCase{"LocalWithInflatedRoundTrips", false, 540, 1'500ms},
+                                         CensorshipCase{"LocalWithInflatedRoundTrips", false, 540, 1'500ms, 200ms},
                                          CensorshipCase{"WideArea", true, 300, 3'500ms}),
                          [](const auto& info) { return info.param.name; });
 

@@ -31,7 +31,7 @@ OpenLoopLoad::Interval OpenLoopLoad::run_phase(std::size_t orders_per_s, Duratio
   return {start_time, start_time + duration};
 }
 
-OpenLoopLoad::Report OpenLoopLoad::make_report(Interval interval, const Host* host) const {
+OpenLoopLoad::Report OpenLoopLoad::compute_report(Interval interval, const Host* host) const {
   const auto is_within = [&](MonotonicTime time) { return time >= interval.start_time && time < interval.end_time; };
   const Clients& clients = cluster_.get_clients();
   Report report;
@@ -55,18 +55,37 @@ OpenLoopLoad::Report OpenLoopLoad::make_report(Interval interval, const Host* ho
   auto end = commit_order_counts.lower_bound(interval.end_time);
   const MonotonicTime start_time = first == commit_order_counts.begin() ? interval.start_time : std::prev(first)->first;
   const MonotonicTime end_time = end == commit_order_counts.end() ? interval.end_time : (end++)->first;
-  for (const auto& [time, order_count] : std::ranges::subrange{first, end})
+  MonotonicTime previous_time = interval.start_time;
+  const auto record_gap = [&](MonotonicTime time) {
+    report.max_commit_gap_ms = std::max(report.max_commit_gap_ms, (time - std::exchange(previous_time, time)) / 1ms);
+  };
+  for (const auto& [time, order_count] : std::ranges::subrange{first, end}) {
     report.committed_per_s += static_cast<double>(order_count);
+    record_gap(time);
+  }
+  record_gap(end_time);
   report.committed_per_s /= std::chrono::duration<double>{end_time - start_time}.count();
   std::ranges::sort(latencies_ms);
   if (!latencies_ms.empty()) {
     report.p50_ms = latencies_ms[latencies_ms.size() / 2];
     report.p99_ms = latencies_ms[latencies_ms.size() * 99 / 100];
+    report.max_latency_ms = latencies_ms.back();
   }
-  fmt::print("submitted {}, refused {}, uncommitted {}, committed {:.0f}/s, p50 {} ms, p99 {} ms\n",
-             report.submitted_count, report.refused_count, report.uncommitted_count, report.committed_per_s,
-             report.p50_ms, report.p99_ms);
   return report;
+}
+
+OpenLoopLoad::Report OpenLoopLoad::make_report(Interval interval, const Host* host) const {
+  const Report report = compute_report(interval, host);
+  fmt::print("{}\n", format_report(report));
+  return report;
+}
+
+std::string format_report(const OpenLoopLoad::Report& report) {
+  return fmt::format(
+      "submitted {}, refused {}, uncommitted {}, committed {:.0f}/s, p50 {} ms, p99 {} ms, max {} ms, longest gap {} "
+      "ms",
+      report.submitted_count, report.refused_count, report.uncommitted_count, report.committed_per_s, report.p50_ms,
+      report.p99_ms, report.max_latency_ms, report.max_commit_gap_ms);
 }
 
 }  // namespace furrow::sim

@@ -21,6 +21,8 @@ class OpenLoopLoad final : public HostObserver {
     // From the submission until the first honest validator has the commit on its disk.
     std::int64_t p50_ms = 0;
     std::int64_t p99_ms = 0;
+    std::int64_t max_latency_ms = 0;
+    std::int64_t max_commit_gap_ms = 0;  // Between the commits of orders within the interval.
   };
 
   // Runs the simulation until the orders' account is funded. It must not run after this object's destruction.
@@ -31,6 +33,8 @@ class OpenLoopLoad final : public HostObserver {
   // Runs the simulation. Each order goes to one of `hosts` that is not paused; by default, to any honest one.
   Interval run_phase(std::size_t orders_per_s, Duration duration, std::vector<Host*> hosts = {});
   // If `host` is set, only the orders that were sent to it count.
+  [[nodiscard]] Report compute_report(Interval interval, const Host* host = nullptr) const;
+  // The same, and prints the report.
   [[nodiscard]] Report make_report(Interval interval, const Host* host = nullptr) const;
 
  private:
@@ -45,5 +49,7 @@ class OpenLoopLoad final : public HostObserver {
   // A block without an entry committed together with the next one that has one.
   std::map<Height, MonotonicTime> commit_times_;
 };
+
+[[nodiscard]] std::string format_report(const OpenLoopLoad::Report& report);
 
 }  // namespace furrow::sim

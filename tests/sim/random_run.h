@@ -9,7 +9,8 @@
 namespace furrow::sim {
 
 // docs/simulator.md describes them.
-BOOST_DEFINE_ENUM_CLASS(Scenario, mixed, faults, adversary, behavior_pairs, wide_area, fixed_strategy)
+BOOST_DEFINE_ENUM_CLASS(Scenario, mixed, faults, adversary, behavior_pairs, wide_area, fixed_strategy, slow_quorum,
+                        slow_machines, epochs)
 
 // With Scenario::behavior_pairs, this many consecutive seeds try each behavior alone and with each other one.
 inline constexpr std::size_t kBehaviorPairCount = liar::kBehaviorCount * (liar::kBehaviorCount + 1) / 2;
@@ -24,6 +25,10 @@ struct RunOptions {
   std::vector<liar::Behavior> behaviors;
   // See Simulator::ignore_violations.
   std::string ignored_prefix;
+  // For Scenario::slow_quorum and Scenario::slow_machines.
+  std::uint32_t duration_s = 180;
+  // For Scenario::slow_quorum.
+  int slowdown_factor = 4;
 };
 
 struct RunResult {

@@ -400,6 +400,8 @@ TEST_P(RecoveryTest, RequestsSentToThreeValidatorsInAnyOrderExecuteOnce) {
 TEST_P(RecoveryTest, ARequestCommitsAfterItsValidatorCrashedAndWasNeverRefused) {
   // The host must not be the next proposer, which keeps its requests until its own block.
   RunningCluster run = start_cluster({.validator = {.consensus = {.use_hand_over = false}}});
+  // A quorum commits before every link is up, and the host needs its link to the leader.
+  run.simulator.run_for(1s);
   const ConsensusStatus& status = run.cluster.get_hosts().back()->get_view().consensus;
   const Chain& chain = run.cluster.get_chain();
   const Height height = chain.get_first_height(chain.get_term(status.current_height) + 1);

@@ -60,7 +60,7 @@ void ScriptedCluster::recover_subject(const Certificates& certificates) {
 
 QuorumCertificate ScriptedCluster::certify_vote(const VoteData& data) const {
   QuorumCertificate certificate{data};
-  const Hash digest = hash_vote(cluster_.get_chain(), data);
+  const Hash digest = hash_vote(get_epoch_chain(), data);
   for (const PeerIndex signer : std::span{peer_indexes_}.first(cluster_.get_chain().get_quorum_size())) {
     certificate.signatures.push_back({signer, cluster_.get_signer(signer).sign_message(digest.get_view())});
   }
@@ -73,7 +73,7 @@ QuorumCertificate ScriptedCluster::certify_block(const Block& block) const {
 
 Certificates ScriptedCluster::open_term(Term term, const QuorumCertificate& highest_qc) const {
   TimeoutCertificate certificate{term - 1};
-  const Hash digest = hash_timeout(cluster_.get_chain(), certificate.term, highest_qc.data.height);
+  const Hash digest = hash_timeout(get_epoch_chain(), certificate.term, highest_qc.data.height);
   for (const PeerIndex signer : std::span{peer_indexes_}.first(cluster_.get_chain().get_quorum_size())) {
     certificate.signatures.push_back(
         {signer, highest_qc.data.height, cluster_.get_signer(signer).sign_message(digest.get_view())});
@@ -90,7 +90,7 @@ Timeout ScriptedCluster::sign_timeout(std::size_t peer_index, const Certificates
 
 BlockContent ScriptedCluster::make_block(const Certificates& certificates, std::optional<Height> height) {
   const VoteData& parent = certificates.highest_qc.data;
-  if (!height) height = consensus::get_opened_height(cluster_.get_chain(), certificates);
+  if (!height) height = consensus::get_opened_height(get_epoch_chain(), certificates);
   last_block_time_ms_ = std::max(last_block_time_ms_ + 1, get_subject().read_clock().unix_ms);
   return {*height, last_block_time_ms_, schedule_.get_leader(*height, parent), parent.height, parent.block_id};
 }
@@ -102,15 +102,15 @@ void ScriptedCluster::send_message(std::size_t peer_index, const PeerMessage& me
 
 Block ScriptedCluster::propose_block(const Certificates& certificates, BlockContent content) {
   Block block{std::move(content)};
-  const Hash digest = hash_proposal(cluster_.get_chain(), block->height, block.get_digest());
+  const Hash digest = hash_proposal(get_epoch_chain(), block->height, block.get_digest());
   const Signature signature = cluster_.get_signer(block->proposer).sign_message(digest.get_view());
   const auto peer_index = std::ranges::find(peer_indexes_, block->proposer) - peer_indexes_.begin();
-  send_message(peer_index, Proposal{block, certificates, signature});
+  send_message(peer_index, sent_proposals_.emplace_back(block, certificates, signature));
   return block;
 }
 
 std::optional<VoteData> ScriptedCluster::find_vote(const Block& block) const {
-  const auto& votes = cluster_.get_signature_checker().get_votes(subject_);
+  const auto& votes = cluster_.get_signature_checker().get_votes(subject_, get_epoch_chain().get_epoch().number);
   const auto entry = votes.find(block->height);
   if (entry == votes.end() || entry->second.block_id != block.get_digest()) return std::nullopt;
   return entry->second;

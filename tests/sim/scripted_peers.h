@@ -12,6 +12,10 @@ class ScriptedPeer final : public NetworkEndpoint {
 
   void receive_message(PeerIndex /*peer*/, PeerMessage message) override { messages_.push_back(std::move(message)); }
   void receive_link_change(LinkChanged /*change*/) override {}
+  [[nodiscard]] const crypto::Signer& get_signer() const override { return cluster_.get_signer(validator_); }
+  [[nodiscard]] const PublicKey& get_known_key(PeerIndex validator) const override {
+    return cluster_.get_chain().get_public_key(validator);
+  }
 
   void send_message(std::span<const PeerIndex> peers, const PeerMessage& message);
   [[nodiscard]] std::vector<PeerMessage> take_messages() { return std::exchange(messages_, {}); }
@@ -70,15 +74,19 @@ class ScriptedCluster {
     return propose_block(certificates, make_block(certificates));
   }
 
+  [[nodiscard]] const std::vector<Proposal>& get_sent_proposals() const { return sent_proposals_; }
   [[nodiscard]] std::optional<VoteData> find_vote(const Block& block) const;
 
  private:
+  [[nodiscard]] const Chain& get_epoch_chain() const { return cluster_.get_epochs().get_latest_chain(); }
+
   Simulator simulator_;
   Cluster cluster_;
   consensus::LeaderSchedule schedule_{cluster_.get_chain()};
   PeerIndex subject_ = 0;
   std::vector<PeerIndex> peer_indexes_;
   std::map<PeerIndex, std::unique_ptr<ScriptedPeer>> peers_;
+  std::vector<Proposal> sent_proposals_;
   UnixTimeMs last_block_time_ms_ = 0;
 };
 

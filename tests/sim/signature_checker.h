@@ -24,7 +24,7 @@ class SignatureChecker final : public HostObserver {
   // Whether the block and its batches are durable on `host`.
   [[nodiscard]] bool is_block_durable(Host& host, const FullBlock& full_block);
   // The votes that have left the honest `host`, by height.
-  [[nodiscard]] const std::map<Height, VoteData>& get_votes(HostIndex host) const { return records_[host].votes; }
+  [[nodiscard]] std::map<Height, VoteData> get_votes(HostIndex host, EpochNumber epoch = 0) const;
 
  private:
   struct VotedBlock {
@@ -35,18 +35,26 @@ class SignatureChecker final : public HostObserver {
   struct SigningState {
     Height committed_height;
     std::uint64_t disk_generation = 0;
+    std::optional<VoteData> highest_certified_block;
   };
-  struct HostRecord {
+  struct Statements {
     std::map<Height, Hash> proposals;
     std::map<Height, VoteData> votes;
     std::vector<VotedBlock> voted_blocks;
-    std::map<Height, SigningState> signing_states;  // By the height of the vote.
-    std::deque<SafetyRecord> reservations;          // The latest safety records, newest first.
     std::optional<Term> last_timeout_term;
+  };
+  struct HostRecord {
+    std::map<EpochNumber, Statements> statements;
+    std::map<Height, SigningState> signing_states;      // By the height of the vote.
+    std::deque<SafetyRecord> reservations;              // The latest safety records, newest first.
     boost::unordered_flat_set<Hash> durable_block_ids;  // A cache for the running process.
   };
 
+  [[nodiscard]] Statements& get_statements(Host& host);
+  void check_earlier_epochs(Host& host, Height height);
+  void check_committed_header(Host& host, const VoteData& data);
   void check_proposal(Host& host, const Proposal& proposal);
+  void check_early_proposal(Host& host, const BlockContent& block);
   void check_vote(Host& host, const VoteData& data, const Signature& signature);
   void compare_vote_with_proposal(Host& host, Height height);
   void check_voting_rules(Host& host, const Block& block);
@@ -58,7 +66,7 @@ class SignatureChecker final : public HostObserver {
   const crypto::Verifier& verifier_;
   std::vector<HostRecord> records_;
   boost::unordered_flat_map<Hash, FullBlock> blocks_;
-  std::map<Height, QuorumCertificate> certificates_;
+  std::map<std::pair<EpochNumber, Height>, QuorumCertificate> certificates_;
   Height highest_stored_height_;
 };
 

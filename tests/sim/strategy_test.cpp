@@ -1,6 +1,4 @@
 // The adversary's fixed strategies. Cluster::expect_stable_service checks order gaps, refusals and demotions.
-#include <gtest/gtest-spi.h>
-
 #include "sim/running_cluster.h"
 
 namespace furrow::sim {
@@ -67,42 +65,78 @@ TEST(StrategyTest, SiblingsStopGrowingTheDiskOnceTheirLeadersBudgetIsUsed) {
   EXPECT_LT(disk.get_used_bytes(), used_bytes + kMebibyte);
 }
 
-// Expected to fail: a known issue. Each faulty term lasts as long as a distant honest quorum could need.
-TEST(StrategyTest, ThreeStallingLeadersInARowExceedTheResumeTimeout) {
-  const auto run_cluster = [] {
-    RunningCluster run{{.validator_count = 10, .liar_heartbeat_delay = 250ms},
-                       1,
-                       100ms,
-                       {0, 1, 2},
-                       {.strategy = {{.strategy = stalled_run, .run_length = 3}}, .proposal_delay_ms = 530}};
-    run.simulator.run_for(3s);
-    run.adversary.start_fixed_strategy();
-    run.cluster.expect_stable_service(10min);
-  };
-  EXPECT_NONFATAL_FAILURE(run_cluster(), "on a stable network");
+class StalledRunTest : public testing::TestWithParam<std::uint32_t> {};
+
+// The liars inflate their round trips, and wait until they lead three terms in a row.
+TEST_P(StalledRunTest, OrdersCommitWithinTheResumeTimeout) {
+  RunningCluster run{{.validator_count = 10, .liar_heartbeat_delay = 250ms},
+                     1,
+                     100ms,
+                     {0, 1, 2},
+                     {.strategy = {{.strategy = stalled_run, .run_length = 3}}, .proposal_delay_ms = GetParam()}};
+  run.simulator.run_for(3s);
+  const Statistics& statistics = run.cluster.get_statistics();
+  const std::uint64_t expected_demotion_count = statistics.byzantine_demotions + 2;
+  run.adversary.start_fixed_strategy();
+  for (int phase = 0; phase < 60 && statistics.byzantine_demotions < expected_demotion_count; ++phase)
+    run.cluster.expect_stable_service(10s);
+  EXPECT_GE(statistics.byzantine_demotions, expected_demotion_count);
+  fmt::print("longest gap {} ms\n", statistics.max_order_gap_ms);
 }
 
-// Expected to fail in some seed: a known issue. The other validators cannot tell the needed voter's backlog from a
-// leader's stall.
-TEST(StrategyTest, VotesWithheldDuringAnotherVotersBacklogCanDemoteAnHonestLeader) {
-  const auto run_seeds = [] {
-    for (std::uint64_t seed = 1; seed <= 20; ++seed) {
-      RunningCluster run{{.costs = kSlowMachineCosts, .max_block_bytes = Genesis{}.max_block_bytes},
-                         seed,
-                         100ms,
-                         {0},
-                         {.invented_batch_count = 16}};
-      run.adversary.set_strategy({liar::Behavior::expensive_blocks});
-      run.cluster.get_host(3).stall_component(boost::mp11::mp_find<Envelope, ExecutionInput>::value,
-                                              run.simulator.get_time() + 20s);
-      run.cluster.get_demotion_checker().start_checking(3);
-      run.simulator.run_for(19s);
-      run.adversary.set_strategy({liar::Behavior::selective_votes, liar::Behavior::false_timeouts});
-      run.simulator.run_for(kResumeTimeout);
-      if (run.simulator.get_violation()) return;
-    }
-  };
-  EXPECT_NONFATAL_FAILURE(run_seeds(), "demotion: honest validator");
+INSTANTIATE_TEST_SUITE_P(ProposalDelayMs, StalledRunTest, testing::Values(280, 500, 530, 700));
+
+// Validator 3 is two seconds behind in execution when the liar's votes stop, so more than f validators do not vote.
+TEST(StrategyTest, VotesWithheldDuringAnotherVotersBacklogDemoteNoHonestLeader) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    RunningCluster run{{.costs = kSlowMachineCosts}, seed, 100ms, {0}};
+    run.cluster.get_demotion_checker().start_checking({3});
+    run.simulator.run_for(2s);
+    run.cluster.get_host(3).stall_component(boost::mp11::mp_find<Envelope, ExecutionInput>::value,
+                                            run.simulator.get_time() + 3s);
+    run.simulator.run_for(2s);
+    run.adversary.set_strategy({liar::Behavior::selective_votes});
+    run.simulator.run_for(kResumeTimeout);
+  }
+}
+
+class VoterBacklogTest : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(VoterBacklogTest, FalseTimeoutsDuringTheBacklogDemoteNoHonestLeader) {
+  RunningCluster run{{.costs = kSlowMachineCosts, .max_block_bytes = Genesis{}.max_block_bytes},
+                     GetParam(),
+                     100ms,
+                     {0},
+                     {.invented_batch_count = 16}};
+  run.adversary.set_strategy({liar::Behavior::expensive_blocks});
+  run.cluster.get_host(3).stall_component(boost::mp11::mp_find<Envelope, ExecutionInput>::value,
+                                          run.simulator.get_time() + 20s);
+  run.cluster.get_demotion_checker().start_checking({3});
+  run.simulator.run_for(19s);
+  run.adversary.set_strategy({liar::Behavior::selective_votes, liar::Behavior::false_timeouts});
+  run.simulator.run_for(kResumeTimeout);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, VoterBacklogTest, testing::Range<std::uint64_t>(1, 21));
+
+TEST(StrategyTest, FalseTimeoutsAfterAnotherVotersBacklogDemoteNoHonestLeader) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    SCOPED_TRACE(seed);
+    RunningCluster run{{.costs = kSlowMachineCosts, .max_block_bytes = Genesis{}.max_block_bytes},
+                       seed,
+                       100ms,
+                       {0},
+                       {.invented_batch_count = 16}};
+    run.adversary.set_strategy({liar::Behavior::expensive_blocks});
+    run.cluster.get_host(3).stall_component(boost::mp11::mp_find<Envelope, ExecutionInput>::value,
+                                            run.simulator.get_time() + 20s);
+    run.cluster.get_demotion_checker().start_checking({3});
+    run.simulator.run_for(20s);
+    run.cluster.expect_convergence();
+    run.adversary.set_strategy({liar::Behavior::selective_votes, liar::Behavior::false_timeouts});
+    run.cluster.expect_stable_service(kResumeTimeout);
+  }
 }
 
 // The distant voters' fetches must not outlast the nearby validators' timers.

@@ -47,15 +47,17 @@ class BatchCopier final : public HostObserver {
 
 // A cluster with a trader, and a second client whose requests have 11 kB each.
 struct ClientRun {
-  explicit ClientRun(const ClusterOptions& options, std::vector<PeerIndex> faulty_validators = {})
-      : run{options, 1, 100ms, std::move(faulty_validators)} {
+  explicit ClientRun(const ClusterOptions& options, std::vector<PeerIndex> faulty_validators = {},
+                     liar::Options liar_options = {})
+      : run{options, 1, 100ms, std::move(faulty_validators), std::move(liar_options)} {
     run.cluster.add_observer(payloads);
   }
 
   RequestId submit_request(const crypto::Signer& signer, std::vector<exchange::Action> actions,
                            const std::vector<Host*>& hosts) {
+    const bool has_session = std::holds_alternative<exchange::Sequence>(actions.back());
     const exchange::RequestBody body{.signer = signer.get_public_key(),
-                                     .nonce = ++nonce,
+                                     .nonce = has_session ? 0 : ++nonce,
                                      .expiry_ms = hosts.front()->read_clock().unix_ms + 5'000,
                                      .actions = std::move(actions)};
     const EncodedRequest request = sign_request(run.cluster.get_chain().get_id(), body, signer);
@@ -126,6 +128,47 @@ TEST(UnexecutedRequestsTest, CopiersAreChargedAndTheCopiedValidatorIsNot) {
   EXPECT_FALSE(warned_validators.contains(3));
 }
 
+// The faulty leader lists the newest batch first, which supersedes the requests of all earlier ones.
+TEST(UnexecutedRequestsTest, LeaderThatReordersASessionGetsNeitherItsValidatorWarnedNorItsClientRefused) {
+  constexpr std::size_t kBurstCount = 4;
+  constexpr std::size_t kRequestsPerBurst = 200;
+  ClusterOptions options = make_options(4, 2ms);
+  options.validator.mempool.use_inline_route = false;
+  options.min_block_interval_ms = options.block_interval_ms;
+  liar::Options liar_options;
+  liar_options.edit_payload = [](PayloadSelected& payload) {
+    std::erase_if(payload.batches, [](const BatchReference& batch) { return batch.size_bytes < 10'000; });
+    if (payload.batches.size() > 1) payload.batches = {payload.batches.back()};
+  };
+  bool is_warned = false;
+  ClientRun clients{options, {0}, liar_options};
+  Cluster& cluster = clients.run.cluster;
+  clients.fund_client();
+  cluster.get_network().set_filter([&](HostIndex sender, HostIndex /*receiver*/, const PeerMessage& message) {
+    const auto* report = std::get_if<BudgetReport>(std::get_if<MempoolPeerMessage>(&message));
+    is_warned |= sender != 0 && report != nullptr && report->status.warned_balance_bytes;
+    return true;
+  });
+  std::vector<RequestId> request_ids;
+  for (std::size_t burst_index = 0; burst_index < kBurstCount; ++burst_index) {
+    for (const bool is_faulty : {false, true}) {
+      while (clients.run.get_leader().is_byzantine() != is_faulty) clients.run.simulator.run_for(10ms);
+    }
+    for (std::size_t index = 0; index < kRequestsPerBurst; ++index) {
+      std::vector<exchange::Action> actions{exchange::kMaxActionsPerRequest, exchange::Transfer{{}, INT64_MAX}};
+      actions.emplace_back(exchange::Sequence{request_ids.size() + 1});
+      request_ids.push_back(clients.submit_request(clients.client, std::move(actions), {&cluster.get_host(3)}));
+    }
+  }
+  clients.run.simulator.run_for(5s);
+  const Clients& records = cluster.get_clients();
+  const auto has_executed = [&](const RequestId& id) { return records.find_height(id).has_value(); };
+  EXPECT_LT(std::ranges::count_if(request_ids, has_executed), std::ssize(request_ids) / 4);
+  EXPECT_TRUE(has_executed(request_ids.back()));
+  EXPECT_FALSE(is_warned);
+  EXPECT_EQ(std::ranges::count_if(request_ids, std::bind_front(&Clients::is_refused, &records)), 0);
+}
+
 TEST(UnexecutedRequestsTest, CopiersGetNoRequestOfTheCopiedValidatorRefused) {
   ClusterOptions options = make_options(10, 2ms);
   options.validator.mempool.use_inline_route = false;
@@ -137,7 +180,7 @@ TEST(UnexecutedRequestsTest, CopiersGetNoRequestOfTheCopiedValidatorRefused) {
   EXPECT_EQ(clients.send_large_requests(1'500, {&clients.run.cluster.get_host(3)}), 0U);
 }
 
-// Expected to fail: a known issue. The machines can check 4,000 requests/s, and the copies come on top of the load.
+// The machines can check 4,000 requests/s, and the copies come on top of the load.
 TEST(UnexecutedRequestsTest, CopiersGetNoOrderRefusedOnMachinesWithTwiceTheNeededCapacity) {
   ClusterOptions options = make_options(10, 2ms);
   options.validator.mempool.use_inline_route = false;
@@ -151,7 +194,7 @@ TEST(UnexecutedRequestsTest, CopiersGetNoOrderRefusedOnMachinesWithTwiceTheNeede
   };
   EXPECT_EQ(count_refusals(), 0U);
   run.cluster.add_observer(copier);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_refusals(), 0U), "count_refusals()");
+  EXPECT_EQ(count_refusals(), 0U);
 }
 
 TEST(UnexecutedRequestsTest, FaultyLeaderStopsAddingUselessBatchesToTheChain) {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <mutex>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "crypto/sha256.h"
@@ -13,6 +14,13 @@ namespace furrow::state {
 namespace {
 
 constexpr std::uint64_t kRecordsPerPage = HashedTable<std::uint64_t>::kRecordsPerPage;
+
+// For the first table of a store.
+std::uint64_t read_pinned_record(const PagePin& pin, std::uint64_t index) {
+  std::array<std::uint64_t, kRecordsPerPage> records{};
+  pin.read_pages(static_cast<PageIndex>(index / kRecordsPerPage), std::as_writable_bytes(std::span{records}));
+  return records[index % kRecordsPerPage];
+}
 
 TEST(StoreTest, DiscardRestoresTheParentLayer) {
   HashedStore state;
@@ -61,7 +69,7 @@ TEST(StoreTest, SnapshotPinRetainsOneVersionPerPageAndNoUndoImages) {
   EXPECT_GT(commit_values(2, 100), initial_bytes + kPageSize);
   EXPECT_EQ(view->get(state.hashed, 0), 1);
   EXPECT_EQ(view->get(state.derived, 0), 1);
-  SharedPin snapshot_pin = view->get_hashed_pin();
+  SharedPagePin snapshot_pin = view->get_hashed_pin();
   view.reset();
   EXPECT_EQ(commit_values(101, 1000), initial_bytes + kPageSize);
   snapshot_pin.reset();
@@ -120,7 +128,7 @@ TEST(StateHashTest, IgnoresDerivedTables) {
 // Random layers, promotions, discards and views, with a hasher that lags, against maps and a fresh store's hash.
 class RandomHistoryTest : public testing::TestWithParam<unsigned> {
  protected:
-  std::uint64_t draw_index() { return ((random_() % 40) * 9973 * kRecordsPerPage) + (random_() % 2); }
+  std::uint64_t draw_index() { return ((random_() % 40) * 9973 * kRecordsPerPage) + (random_() % 2 * 9); }
 
   void add_layer() {
     Model changes;
@@ -129,10 +137,14 @@ class RandomHistoryTest : public testing::TestWithParam<unsigned> {
     for (const auto& [index, value] : changes) model[index] = value;
     deltas_.emplace_back(state_.write_layer(changes), model);
     models_.push_back(std::move(model));
+    layers_.push_back(deltas_.back().first.layer);
   }
 
   void check_oldest_delta() {
-    EXPECT_EQ(state_.hasher.apply_delta(deltas_.front().first), HashedStore{}.add_layer(deltas_.front().second));
+    const auto& [delta, model] = deltas_.front();
+    const Hash state_hash = state_.hasher.apply_delta(delta);
+    EXPECT_TRUE(discarded_layers_.contains(delta.layer) || state_hash == HashedStore{}.add_layer(model));
+    delta.run_maintenance();
     deltas_.pop_front();
   }
 
@@ -146,10 +158,15 @@ class RandomHistoryTest : public testing::TestWithParam<unsigned> {
     } else if (choice < 9 && models_.size() > 1) {
       state_.store.discard_layer();
       models_.pop_back();
+      discarded_layers_.insert(layers_.back());
+      layers_.pop_back();
     } else if (choice == 9) {
       views_.emplace_back(state_.store.create_view(), models_.front());
     } else if (choice == 10 && !views_.empty()) {
-      views_.erase(views_.begin() + static_cast<std::ptrdiff_t>(random_() % views_.size()));
+      const auto view = views_.begin() + static_cast<std::ptrdiff_t>(random_() % views_.size());
+      pins_.emplace_back(view->first.get_hashed_pin(), view->second);
+      views_.erase(views_.begin(), view + 1);
+      if (pins_.size() > 4) pins_.erase(pins_.begin() + static_cast<std::ptrdiff_t>(random_() % pins_.size()));
     } else if (choice == 11) {
       state_.store.open_layer();
       state_.hashed.mutate(draw_index()) = 9;
@@ -164,6 +181,9 @@ class RandomHistoryTest : public testing::TestWithParam<unsigned> {
   std::deque<Model> models_{Model{}};  // The committed state, then each shadow layer.
   std::deque<std::pair<LayerDelta, Model>> deltas_;
   std::vector<std::pair<View, Model>> views_;
+  std::vector<std::pair<SharedPagePin, Model>> pins_;
+  std::vector<LayerNumber> layers_;  // Those that have not been discarded.
+  std::set<LayerNumber> discarded_layers_;
 };
 
 TEST_P(RandomHistoryTest, MatchesTheModel) {
@@ -174,10 +194,12 @@ TEST_P(RandomHistoryTest, MatchesTheModel) {
       ASSERT_EQ(state_.derived.get(index), models_.back()[index]);
       for (auto& [view, model] : views_)
         ASSERT_EQ(probe % 2 == 0 ? view.get(state_.hashed, index) : view.get(state_.derived, index), model[index]);
+      for (auto& [pin, model] : pins_) ASSERT_EQ(read_pinned_record(*pin, index), model[index]);
     }
   }
   deltas_.clear();
   views_.clear();
+  pins_.clear();
   for (; models_.size() > 1; models_.pop_front()) state_.store.promote_layer();
   state_.store.collect_garbage();
   EXPECT_LE(state_.store.get_used_bytes(), 40 * (kPageSize + (2 * kCacheLineSize)));
@@ -205,6 +227,18 @@ TEST(StoreTest, ConcurrentViewsStayConsistentWhileVersionsAreReused) {
       }
     }
   };
+  const auto read_pins = [&](const std::stop_token& stop, unsigned reads_per_pin) {
+    while (!stop.stop_requested()) {
+      std::unique_lock lock{mutex};
+      const SharedPagePin pin = published.first.get_hashed_pin();
+      const std::uint64_t layer_value = published.second;
+      lock.unlock();
+      for (unsigned read = 0; read < reads_per_pin; ++read) {
+        const std::uint64_t page = read % kPages;
+        if (read_pinned_record(*pin, page * kRecordsPerPage) != layer_value * (page + 1)) ++mismatch_count;
+      }
+    }
+  };
   const auto write_layer = [&](std::uint64_t layer_value) {
     Model changes;
     for (std::uint64_t page = 0; page < kPages; ++page) changes[page * kRecordsPerPage] = layer_value * (page + 1);
@@ -213,7 +247,12 @@ TEST(StoreTest, ConcurrentViewsStayConsistentWhileVersionsAreReused) {
   {
     const std::jthread brief_reader{read_views, 16};
     const std::jthread long_reader{read_views, 20'000};
+    std::jthread brief_pin_reader{read_pins, 1'000};
+    std::jthread long_pin_reader{read_pins, 20'000};
     for (std::uint64_t layer_value = 1; layer_value < 20'000; ++layer_value) {
+      // Archiving a pin maps memory, which is slow under ThreadSanitizer.
+      if (layer_value == 1'000) brief_pin_reader = {};
+      if (layer_value == 2'000) long_pin_reader = {};
       write_layer(layer_value);
       write_layer(1'000'000);
       state.store.promote_layer();

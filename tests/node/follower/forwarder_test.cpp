@@ -37,11 +37,10 @@ class ForwarderTest : public testing::Test {
     }
     driver.deliver_message(std::move(submission));
   }
-  // Asserts that everything was sent to `expected_peer`. Omits the empty message that starts a failover.
+  // Asserts that everything was sent to `expected_peer`.
   std::vector<ForwardedRequests> take_forwardings(PeerIndex expected_peer) {
     std::vector<ForwardedRequests> messages;
     for (auto& sent : driver.take_peer_messages<MempoolPeerMessage, ForwardedRequests>()) {
-      if (sent.message.requests.empty()) continue;
       EXPECT_THAT(sent.peers, ElementsAre(expected_peer));
       messages.push_back(std::move(sent.message));
     }
@@ -107,6 +106,37 @@ class ForwarderTest : public testing::Test {
   std::uint8_t request_count = 0;
   std::size_t delivered_count = 0;
 };
+
+TEST_F(ForwarderTest, PassesAdmissionAndResultsOnToItsOwnFollower) {
+  constexpr PeerIndex kFollower = 5;
+  const auto submit_for_follower = [&](std::uint8_t id) {
+    driver.advance_time(10ms);
+    const std::vector<SubmitRequests::Entry> entries{{.refusal = ErrorCode::invalid_signature},
+                                                     {.request = {make_id(id), {id}}}};
+    driver.deliver_message(SubmitRequests{id, entries, kFollower});
+  };
+  const auto take_results = [&] { return driver.take_peer_messages<MempoolPeerMessage, ForwardingResult>(); };
+  const auto take_reports = [&] { return driver.take_peer_messages<MempoolPeerMessage, AdmissionReport>(); };
+  driver.deliver_message(LinkChanged{kFollower, true});
+  EXPECT_EQ(take_reports().at(0).message, AdmissionReport{});
+
+  submit_for_follower(1);
+  answer_forwarding(2, {ErrorCode::overloaded});
+  const auto result = take_results().at(0);
+  EXPECT_THAT(result.peers, ElementsAre(kFollower));
+  EXPECT_EQ(result.message, (ForwardingResult{1, {ErrorCode::invalid_signature, ErrorCode::overloaded}}));
+
+  submit_for_follower(2);
+  driver.deliver_message(LinkChanged{2, false});
+  EXPECT_EQ(take_results().at(0).message, (ForwardingResult{2, {ErrorCode::invalid_signature, std::nullopt}}));
+
+  // The request may be in a mempool, and the quorum may be lost, so it is neither refused nor accepted.
+  submit_for_follower(3);
+  driver.deliver_message(LinkChanged{1, false});
+  EXPECT_THAT(take_results(), IsEmpty());
+  EXPECT_EQ(take_reports().back().message.refusal, ErrorCode::no_quorum);
+  EXPECT_THAT(take_refusals(), IsEmpty());
+}
 
 TEST_F(ForwarderTest, ReportsTheUpstreamsVerdicts) {
   submit_requests({{1}, {2}});
@@ -200,26 +230,23 @@ TEST_F(ForwarderTest, ResendsNoRequestThatABlockHasSkipped) {
   EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{2}));
 }
 
-TEST_F(ForwarderTest, ResendsNoOrderAfterALaterRequestOfItsSignerHasCommitted) {
+TEST_F(ForwarderTest, ResendsARequestAfterALaterOneOfItsSignerHasCommitted) {
   // All requests that are shorter than a key have the same signer.
-  const Bytes other_signers_request(PublicKey::size(), 9);
-  submit_requests({{1}}, 10ms, RequestPriority::cancel);
-  answer_forwarding(2, Refusals(1));
-  submit_requests({other_signers_request, {2}, {3}, {4}});
-  answer_forwarding(2, Refusals(4));
-  driver.deliver_message(RequestsCommitted{{make_id(3)}});
+  submit_requests({{1}, {2}, {3}});
+  answer_forwarding(2, Refusals(3));
+  driver.deliver_message(RequestsCommitted{{make_id(2)}});
   driver.deliver_message(LinkChanged{2, false});
-  EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{1}, other_signers_request, Bytes{4}));
+  EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{1}, Bytes{3}));
 }
 
-TEST_F(ForwarderTest, RepeatsARefusedResendUnlessALaterRequestWasAdmitted) {
+TEST_F(ForwarderTest, RepeatsARefusedResendAtTheNextFailover) {
   submit_requests({{1}, {2}, {3}});
   answer_forwarding(2, Refusals(3));
   driver.deliver_message(LinkChanged{2, false});
   answer_forwarding(1, {ErrorCode::no_quorum, std::nullopt, ErrorCode::no_quorum});
   receive_message(1, AdmissionReport{ErrorCode::no_quorum});
   receive_message(1, AdmissionReport{});
-  EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{2}, Bytes{3}));
+  EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{1}, Bytes{2}, Bytes{3}));
 }
 
 TEST_F(ForwarderTest, IgnoresAResultForACopyThatItSentOnAnEarlierLink) {
@@ -235,15 +262,6 @@ TEST_F(ForwarderTest, IgnoresAResultForACopyThatItSentOnAnEarlierLink) {
   driver.deliver_message(LinkChanged{2, false});
   receive_message(1, AdmissionReport{});
   EXPECT_THAT(take_forwarded_requests(1), ElementsAre(Bytes{1}, Bytes{2}));
-}
-
-TEST_F(ForwarderTest, SendsAnEmptyMessageBeforeItsResends) {
-  submit_requests({{1}});
-  answer_forwarding(2, Refusals(1));
-  driver.deliver_message(LinkChanged{2, false});
-  const auto sent = driver.take_peer_messages<MempoolPeerMessage, ForwardedRequests>();
-  ASSERT_EQ(sent.size(), 2);
-  EXPECT_THAT(sent[0].message.requests, IsEmpty());
 }
 
 TEST_F(ForwarderTest, ForwardsAgainAsSoonAsAStepOfItsClockIsUndone) {

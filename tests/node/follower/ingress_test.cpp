@@ -22,7 +22,7 @@ class IngressTest : public testing::Test {
   }
   // Returns the refusal of each entry that reaches the mempool.
   std::vector<std::optional<ErrorCode>> forward_requests(PeerIndex peer, std::vector<Bytes> requests) {
-    driver.deliver_message({peer, {.requests = std::move(requests)}});
+    driver.deliver_message(FromPeer<ForwardedRequests>{peer, {.requests = std::move(requests)}});
     std::vector<std::optional<ErrorCode>> refusals;
     for (const SubmitRequests& submission : driver.take_messages<MempoolInput, SubmitRequests>()) {
       EXPECT_EQ(submission.follower, peer);
@@ -54,8 +54,8 @@ TEST_F(IngressTest, LimitsEachFollowersRateSeparately) {
 }
 
 TEST_F(IngressTest, PassesOnTheFollowersAccountChecks) {
-  driver.deliver_message(
-      {kFollower, {.requests = {make_request(), make_request()}, .funded_action_counts = {7, std::nullopt, 9}}});
+  driver.deliver_message(FromPeer<ForwardedRequests>{
+      kFollower, {.requests = {make_request(), make_request()}, .funded_action_counts = {7, std::nullopt, 9}}});
   const auto entries = driver.take_messages<MempoolInput, SubmitRequests>().at(0).entries;
   ASSERT_EQ(entries.size(), 2U);
   EXPECT_EQ(entries[0].funded_action_count, 7U);
@@ -71,7 +71,7 @@ TEST_F(IngressTest, OrdersLeavePartOfTheRateForSmallClientsAndThoseForCancels) {
       if (is_small_client) message.small_client_indexes.push_back(index);
       if (has_priority) message.priority_indexes.push_back(index);
     }
-    driver.deliver_message({kFollower, message});
+    driver.deliver_message(FromPeer<ForwardedRequests>{kFollower, message});
     const auto entries = driver.take_messages<MempoolInput, SubmitRequests>().at(0).entries;
     return std::ranges::count_if(entries, [](const SubmitRequests::Entry& entry) { return !entry.refusal; });
   };
@@ -88,7 +88,8 @@ TEST_F(IngressTest, ExpiredRequestDoesNotEnterTheMempool) {
 }
 
 TEST_F(IngressTest, GivesPriorityOnlyToTheCancelsThatTheFollowerSelected) {
-  driver.deliver_message({kFollower, {.requests = {make_request(1), make_request(2)}, .priority_indexes = {1, 900}}});
+  driver.deliver_message(FromPeer<ForwardedRequests>{
+      kFollower, {.requests = {make_request(1), make_request(2)}, .priority_indexes = {1, 900}}});
   const auto entries = driver.take_messages<MempoolInput, SubmitRequests>().at(0).entries;
   EXPECT_EQ(entries.at(0).priority, RequestPriority::normal);
   EXPECT_EQ(entries.at(1).priority, RequestPriority::cancel);

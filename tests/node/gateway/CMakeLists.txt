@@ -1,3 +1,3 @@
 furrow_add_library(gateway_fixture DEPENDS furrow_gateway furrow_temporary_directory)
-furrow_add_test(gateway DEPENDS furrow_component_support furrow_gateway_fixture)
+furrow_add_test(gateway DEPENDS furrow_component_support furrow_gateway_fixture furrow_proving_exchange)
 target_compile_definitions(gateway_test PRIVATE FURROW_DOCS_DIRECTORY="${PROJECT_SOURCE_DIR}/docs")

@@ -41,7 +41,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   check_frame(text, true);
   check_frame(text, false);
   check_frame(fmt::format(R"({{"type":"submit","requests":[{{"body":{{"actions":[{{"type":{}}}]}}}}]}})", text), false);
-  if (const auto values = match_target("/{key}/a", text)) {
+  const Result<Target> target = parse_target(text);
+  if (const auto values = target ? match_target("/{key}/a", *target) : std::nullopt) {
     const auto parameters = parse_parameters<TargetParameters>(*values);
     if (!parameters) check_refusal(make_refusal(ErrorCode::malformed, parameters.error().message));
   }

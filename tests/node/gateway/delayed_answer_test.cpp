@@ -90,14 +90,14 @@ TEST_F(DelayedAnswerTest, StatusIsUnknownOnlyIfTheUpstreamHasNoResult) {
     return send_get(port, fmt::format("/v1/requests/{}", request_id)).get_field("/type");
   };
   auto status = std::async(std::launch::async, fetch_status);
-  std::ignore = follower.receive_peer_message<ReceiptRequest>();
   const std::uint64_t poll_id = follower.receive_peer_message<HeightRequest>().poll_id;
-  follower.deliver_message(FromGatewayPeer{kPeer, HeightResponse{poll_id, Height{1}}});
+  follower.deliver_message(FromGatewayPeer{kPeer, HeightResponse{poll_id, Height{1}, Height{1}}});
   EXPECT_EQ(status.get(), "unknown");
   std::ignore = follower.take_peer_messages();
   const Height height = follower.append_block({{request_id}}).height;
   status = std::async(std::launch::async, fetch_status);
-  std::ignore = follower.receive_peer_message<ReceiptRequest>();
+  while (!std::holds_alternative<ReceiptRequest>(follower.receive_any_peer_message())) {
+  }
   follower.deliver_message(FromGatewayPeer{kPeer, follower.make_receipt_response(height)});
   EXPECT_EQ(status.get(), "committed");
 }

@@ -1,18 +1,14 @@
 // Keeps the documents that clients are written from equal to the code. FURROW_UPDATE_DOCS=1 rewrites what differs.
 
-#include <boost/core/demangle.hpp>
 #include <fstream>
-#include <set>
 #include <sstream>
-#include <typeindex>
 
 #include "gateway/transport/frame_json.h"
 #include "gateway_test_fixture.h"
+#include "proving_exchange/proving_exchange.h"
 
 namespace furrow::gateway {
 namespace {
-
-using json::detail::kIsInstance;
 
 std::string get_document_path(std::string_view name) { return fmt::format("{}/{}", FURROW_DOCS_DIRECTORY, name); }
 
@@ -25,84 +21,6 @@ void expect_document(std::string_view name, const std::string& expected) {
   EXPECT_TRUE(read_document(name) == expected) << name << " is out of date; rerun with FURROW_UPDATE_DOCS=1";
 }
 
-// Renders a Markdown table row for each record, variant and enumeration that the added types contain.
-class TypeTables {
- public:
-  template <typename T>
-  std::string add_type() {
-    if constexpr (std::same_as<T, bool>) {
-      return "bool";
-    } else if constexpr (std::integral<T>) {
-      return fmt::format("{}{}", std::signed_integral<T> ? 'i' : 'u', 8 * sizeof(T));
-    } else if constexpr (kIsInstance<T, StrongInteger>) {
-      return add_type<decltype(T::value)>();
-    } else if constexpr (json::detail::HexadecimalArray<T>) {
-      return fmt::format("bytes{}", T::size());
-    } else if constexpr (std::same_as<T, std::string>) {
-      return "string";
-    } else if constexpr (std::same_as<T, Bytes> || std::same_as<T, ByteView>) {
-      return "bytes";
-    } else if constexpr (kIsInstance<T, std::optional>) {
-      return add_type<typename T::value_type>() + "?";
-    } else if constexpr (kIsInstance<T, std::vector>) {
-      return add_type<typename T::value_type>() + "[]";
-    } else if constexpr (kIsInstance<T, Hashed>) {
-      return add_type<boost::mp11::mp_first<T>>();
-    } else {
-      const std::string name = get_name<T>();
-      if (known_names_.insert(name).second) add_row<T>(name);
-      return name;
-    }
-  }
-
-  [[nodiscard]] std::string render_tables() const {
-    return fmt::format(
-        "| Record | Fields, in order |\n|---|---|\n{}\n| Variant | Index, JSON `type` and record of each alternative "
-        "|\n"
-        "|---|---|\n{}\n| Enumeration | Values |\n|---|---|\n{}",
-        record_rows_, variant_rows_, enumeration_rows_);
-  }
-
- private:
-  template <typename T>
-  static std::string get_name() {
-    const std::map<std::type_index, std::string> variant_names{
-        {typeid(exchange::Action), "Action"}, {typeid(Event), "Event"},
-        {typeid(Stream), "Stream"},           {typeid(ClientFrame), "ClientFrame"},
-        {typeid(ServerFrame), "ServerFrame"}, {typeid(SignedStatement), "SignedStatement"}};
-    if (kIsInstance<T, std::variant>) return variant_names.at(typeid(T));
-    const std::string qualified = boost::core::demangle(typeid(T).name());
-    return qualified.substr(qualified.rfind(':') + 1);
-  }
-
-  template <typename T>
-  void add_row(const std::string& name) {
-    std::vector<std::string> cells;
-    if constexpr (std::is_enum_v<T>) {
-      boost::mp11::mp_for_each<boost::describe::describe_enumerators<T>>(
-          [&](auto value) { cells.push_back(fmt::format("{} `{}`", cells.size(), value.name)); });
-    } else if constexpr (kIsInstance<T, std::variant>) {
-      boost::mp11::mp_for_each<T>([&]<typename Alternative>(const Alternative&) {
-        cells.push_back(fmt::format("{} `{}` {}", cells.size(), Alternative::kName, add_type<Alternative>()));
-      });
-    } else {
-      const T record{};
-      for_each_member(record, [&]<typename Member>(const char* field, const Member&) {
-        cells.push_back(fmt::format("`{}` {}", field, add_type<Member>()));
-      });
-    }
-    std::string& rows = std::is_enum_v<T>              ? enumeration_rows_
-                        : kIsInstance<T, std::variant> ? variant_rows_
-                                                       : record_rows_;
-    rows += fmt::format("| {} | {} |\n", name, fmt::join(cells, ", "));
-  }
-
-  std::set<std::string> known_names_;
-  std::string record_rows_;
-  std::string variant_rows_;
-  std::string enumeration_rows_;
-};
-
 template <typename T>
 json::Object describe_value(const T& value) {
   return {{"json", json::to_json(value)}, {"encoded", json::to_json(encode(value))}};
@@ -113,6 +31,18 @@ json::Object describe_hashed_value(const T& value, const Hash& digest) {
   json::Object description = describe_value(value);
   description.emplace("digest", json::to_json(digest));
   return description;
+}
+
+json::Object make_state_proof_vectors(const exchange::ExchangeConfig& config) {
+  exchange::ProvingExchange source{config};
+  json::Array cases;
+  for (const exchange::StateQuery& query : commit_example_state(source)) {
+    const exchange::ProofParts parts = source.prove_query(query);
+    cases.emplace_back(json::Object{{"query", describe_value(query)},
+                                    {"encoded_proof", json::to_json(encode(parts.at(0)))},
+                                    {"answer", json::to_json(*source.verify_proof(query, parts))}});
+  }
+  return {{"state_hash", json::to_json(source.get_state_hash())}, {"cases", cases}};
 }
 
 json::Object make_test_vectors() {
@@ -160,16 +90,8 @@ json::Object make_test_vectors() {
   vectors["vote_data"] = describe_hashed_value(certificate.data, hash_vote(chain, certificate.data));
   vectors["committed_frame"] = describe_value(ServerFrame{frame});
   vectors["committed_frame"].get_object()["json"] = *json::parse_text(encode_json_frame(frame).render_whole());
+  vectors["state_proofs"] = make_state_proof_vectors(chain.get_genesis().exchange);
   return vectors;
-}
-
-TEST(DocumentationTest, ListsTheFieldsOfEveryPublicRecord) {
-  TypeTables tables;
-  using PublicTypes = boost::mp11::mp_list<SignedRequest, Receipt, Event, ResultPages, EventProof, FullBlock,
-                                           ClientFrame, ServerFrame, Genesis, Equivocation>;
-  boost::mp11::mp_for_each<PublicTypes>([&]<typename T>(const T&) { tables.add_type<T>(); });
-  const std::string document = read_document("encoding.md");
-  expect_document("encoding.md", document.substr(0, document.find("| Record | Fields")) + tables.render_tables());
 }
 
 TEST(DocumentationTest, HasCurrentTestVectors) {

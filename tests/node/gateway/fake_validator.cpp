@@ -21,6 +21,21 @@ Genesis make_genesis(std::uint32_t block_interval_ms) {
   return genesis;
 }
 
+// Each part has one page, whose index is the height of the state.
+class Prover final : public StateProver {
+ public:
+  Prover(Height height, std::uint32_t part_count) : height_{height}, part_count_{part_count} {}
+
+  [[nodiscard]] std::uint32_t get_part_count() const override { return part_count_; }
+  [[nodiscard]] StateProof prove_part(std::uint32_t part_index) const override {
+    return {part_index, part_count_, {.pages = {{.index = static_cast<std::uint32_t>(height_.value)}}}};
+  }
+
+ private:
+  Height height_;
+  std::uint32_t part_count_;
+};
+
 }  // namespace
 
 ResultPages make_pages(const std::vector<TestReceipt>& receipts) {
@@ -119,7 +134,8 @@ class FakeValidator::History final : public CommittedHistory {
   std::atomic<std::size_t> archive_bytes_ = 0;
 };
 
-// Every account has one open order, and every market has one bid.
+// Every account has one open order, and every market has one bid. Books are copied at even heights, and the proof of an
+// account with its orders has three parts.
 class FakeValidator::State final : public CommittedState, public exchange::ExchangeReader {
  public:
   explicit State(const FakeValidator& validator)
@@ -129,7 +145,8 @@ class FakeValidator::State final : public CommittedState, public exchange::Excha
         last_fill_height_{validator.last_fill_height_},
         config_{validator.chain_.get_genesis().exchange},
         allowance_{validator.allowance_},
-        last_order_id_{validator.last_order_id_} {}
+        last_order_id_{validator.last_order_id_},
+        prover_mutex_{validator.prover_mutex_} {}
 
   const ExecutionHeader& get_header() const override { return header_; }
   const exchange::ExchangeReader& get_exchange() const override { return *this; }
@@ -139,12 +156,25 @@ class FakeValidator::State final : public CommittedState, public exchange::Excha
     return entry->second;
   }
   std::shared_ptr<const Snapshot> create_snapshot() const override { return nullptr; }
+  Result<SharedProver, ProofRefusal> create_prover(const exchange::StateQuery& query) const override {
+    const std::lock_guard lock{prover_mutex_};
+    if (const auto* order = std::get_if<exchange::OrderQuery>(&query); order != nullptr && !find_order(order->order_id))
+      return ProofRefusal::not_found;
+    const auto* const account = std::get_if<exchange::AccountQuery>(&query);
+    return SharedProver{
+        std::make_shared<Prover>(header_.height, account != nullptr && account->include_orders ? 3 : 1)};
+  }
+  Height get_book_height(exchange::MarketId /*market*/) const override { return {header_.height.value / 2 * 2}; }
 
   exchange::RequestAdmission check_request(const exchange::RequestBody& request, UnixTimeMs /*time_ms*/,
                                            std::uint32_t pending_cost) const override {
     if (is_system_key(config_, request.signer)) return {};
     const std::optional<exchange::AccountId> account = find_account_id(exchange::get_account_key(request));
     if (!account) return {exchange::RejectReason::unknown_account};
+    if (const exchange::Sequence* sequence = exchange::find_sequence(request);
+        sequence != nullptr && sequence->number <= kSessionNumber) {
+      return {.account = account, .is_superseded = true};
+    }
     if (std::holds_alternative<exchange::CancelAllInMarket>(request.actions.at(0))) {
       const bool is_exempt = pending_cost <= exchange::kMaxActionsPerRequest;
       return {is_exempt ? std::nullopt : std::optional{exchange::RejectReason::rate_limited}, account, 0, true};
@@ -187,6 +217,7 @@ class FakeValidator::State final : public CommittedState, public exchange::Excha
   const exchange::ExchangeConfig& config_;
   std::uint32_t allowance_;
   exchange::OrderId last_order_id_;
+  std::mutex& prover_mutex_;
 };
 
 FakeValidator::FakeValidator(Options options, std::uint32_t block_interval_ms, std::uint64_t uplink_bytes_per_s,
@@ -202,6 +233,10 @@ FakeValidator::FakeValidator(Options options, std::uint32_t block_interval_ms, s
                             get_test_signer(0), *this, *this, metrics_, 0, uplink_bytes_per_s},
                            options);
   gateway_->start({});
+  if (options.upstreams.empty()) {
+    set_peer_height(Height{});
+    for (PeerIndex peer = 1; peer < kValidatorCount; ++peer) deliver_message(LinkChanged{peer, true});
+  }
   if (initial_refusal != ErrorCode::recovering) finish_startup(initial_refusal);
 }
 
@@ -229,11 +264,28 @@ EncodedRequest FakeValidator::make_request(std::int64_t lifetime_ms, std::uint8_
 
 void FakeValidator::deliver_message(GatewayInput message) {
   gateway_->handle_message(std::move(message), {});
+  if (!stall_.expired()) return;
   const auto handled = std::make_shared<std::promise<void>>();
   const std::future<void> is_handled = handled->get_future();
   post_callback([handled] { handled->set_value(); });
   is_handled.wait();
 }
+
+std::shared_ptr<void> FakeValidator::stall_gateway() {
+  // Destroying a promise makes its future ready.
+  const auto stall = std::make_shared<std::promise<void>>();
+  const auto started = std::make_shared<std::promise<void>>();
+  const std::future<void> has_started = started->get_future();
+  post_callback([started, has_ended = stall->get_future().share()] {
+    started->set_value();
+    has_ended.wait();
+  });
+  has_started.wait();
+  stall_ = stall;
+  return stall;
+}
+
+std::shared_ptr<const CommittedHistory> FakeValidator::get_history() const { return history_; }
 
 // The gateway ignores a shadow block of height 0, and releases its pages.
 void FakeValidator::post_callback(std::function<void()> callback) {
@@ -284,9 +336,24 @@ void FakeValidator::send_envelope(Envelope envelope) {
                  admission_delay_turn_count_);
 }
 
-void FakeValidator::send_to_peers(std::span<const PeerIndex> /*peers*/, PeerMessage message) {
+void FakeValidator::set_peer_height(std::optional<Height> height) {
   const std::lock_guard lock{mutex_};
-  peer_messages_.push_back(std::get<GatewayPeerMessage>(std::move(message)));
+  peer_height_ = height;
+}
+
+void FakeValidator::send_to_peers(std::span<const PeerIndex> peers, PeerMessage message) {
+  const std::lock_guard lock{mutex_};
+  if (const auto* status = std::get_if<VotingStatus>(&std::get<GatewayPeerMessage>(message))) {
+    is_voting_reported_ = status->is_voting;
+    return;
+  }
+  if (const auto* poll = std::get_if<HeightRequest>(&std::get<GatewayPeerMessage>(message));
+      poll != nullptr && peer_height_) {
+    for (const PeerIndex peer : peers)
+      gateway_->handle_message(FromGatewayPeer{peer, HeightResponse{poll->poll_id, peer_height_, peer_height_}}, {});
+    return;
+  }
+  peer_messages_.insert(peer_messages_.end(), peers.size(), std::get<GatewayPeerMessage>(message));
   peer_message_sent_.notify_one();
 }
 
@@ -372,11 +439,17 @@ void FakeValidator::execute_shadow_block(Height height, const Hash& block_id,
   deliver_message(ShadowExecuted{height, block_id, std::make_shared<const ResultPages>(make_pages(receipts))});
 }
 
+void FakeValidator::wait_for_metric(std::string_view name, std::int64_t min_value) {
+  const MonotonicTime deadline = read_monotonic_time() + std::chrono::minutes{5};
+  while (get_gauge(name) < min_value) {
+    if (read_monotonic_time() > deadline) throw std::runtime_error{fmt::format("{} stays below {}", name, min_value)};
+    std::this_thread::sleep_for(std::chrono::milliseconds{1});
+  }
+}
+
 void FakeValidator::update_index() {
   advance_block_time(1'000);
-  const auto height = static_cast<std::int64_t>(commit_block({}).height.value);
-  while (metrics_.get_gauge("history_index_heights", "").get() < height)
-    std::this_thread::sleep_for(std::chrono::milliseconds{1});
+  wait_for_metric("history_index_heights", static_cast<std::int64_t>(commit_block({}).height.value));
 }
 
 void FakeValidator::remove_history(HeightRange heights) { history_->remove_blocks(heights); }

@@ -24,6 +24,7 @@ struct TestReceipt {
 
 // A real gateway on a free loopback port. The test plays the rest of the validator and decides what each block holds.
 // Initially the validator is ready, has committed no block, accepts every submission, and has the account kTrader.
+// Unless it is a follower, it has links to all other validators, which answer its polls.
 class FakeValidator final : private Outbox, private crypto::Verifier {
  public:
   static constexpr std::uint8_t kBridgeIndex = 10;
@@ -31,6 +32,7 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   static constexpr std::uint8_t kStrangerIndex = 12;
   static constexpr std::uint8_t kOracleIndex = 13;
   static constexpr std::uint32_t kAllowanceRetryMs = 750;
+  static constexpr std::uint64_t kSessionNumber = 5;  // Every session has executed it.
   static constexpr exchange::AccountId kTrader{7};
   static constexpr std::size_t kMarketCount = 2;
 
@@ -53,8 +55,15 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
 
   // Returns once the gateway has handled the message.
   void deliver_message(GatewayInput message);
-  // The gateway's signature checks, or its reads of result pages, block while the returned lock is held.
+  // Until the result is destroyed, the gateway's I/O thread blocks, and deliver_message() does not wait for it.
+  [[nodiscard]] std::shared_ptr<void> stall_gateway();
+  [[nodiscard]] std::int64_t get_gauge(std::string_view name) { return metrics_.get_gauge(name, "").get(); }
+  // After the appended blocks.
+  [[nodiscard]] SharedState make_state() const;
+  [[nodiscard]] std::shared_ptr<const CommittedHistory> get_history() const;
+  // The gateway's signature checks, its proofs, or its reads of result pages block while the returned lock is held.
   [[nodiscard]] std::unique_lock<std::mutex> block_verifier() { return std::unique_lock{verifier_mutex_}; }
+  [[nodiscard]] std::unique_lock<std::mutex> block_provers() { return std::unique_lock{prover_mutex_}; }
   [[nodiscard]] std::unique_lock<std::mutex> block_history();
   // Unlike block_history(), it lets the test append blocks.
   [[nodiscard]] std::unique_lock<std::mutex> block_result_reads();
@@ -69,11 +78,16 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   [[nodiscard]] RequestPriority get_last_priority() const { return last_priority_; }
   [[nodiscard]] bool was_last_client_small() const { return was_last_client_small_; }
 
+  // The peers answer later polls with `height`, or leave them to the test if it is absent.
+  void set_peer_height(std::optional<Height> height);
+  // The last VotingStatus that the gateway has sent. The functions below omit these messages.
+  [[nodiscard]] bool is_voting_reported() const { return is_voting_reported_; }
   // Waits for the gateway's next message to a peer, and throws unless it is a `Message`.
   template <typename Message>
   [[nodiscard]] Message receive_peer_message() {
     return std::get<Message>(receive_any_peer_message());
   }
+  [[nodiscard]] GatewayPeerMessage receive_any_peer_message();
   [[nodiscard]] std::deque<GatewayPeerMessage> take_peer_messages();
   // It has every page of the block.
   [[nodiscard]] ReceiptResponse make_receipt_response(Height height) const;
@@ -88,6 +102,8 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   ExecutionHeader commit_block(const std::vector<TestReceipt>& receipts);
   void execute_shadow_block(Height height, const Hash& block_id, const std::vector<TestReceipt>& receipts);
 
+  // Waits until the gauge `name` is at least `min_value`.
+  void wait_for_metric(std::string_view name, std::int64_t min_value);
   // Commits an empty block a second later, and waits until the index covers it.
   void update_index();
 
@@ -106,12 +122,10 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   void verify_signatures(std::span<crypto::SignatureCheck> checks) const override;
   void send_envelope(Envelope envelope) override;
   void send_to_peers(std::span<const PeerIndex> peers, PeerMessage message) override;
-  [[nodiscard]] GatewayPeerMessage receive_any_peer_message();
   void stop_validator(StopReason /*reason*/, Error /*error*/) override { std::abort(); }
   // Calls `callback` on the gateway's thread, after the messages that are queued for it.
   void post_callback(std::function<void()> callback);
   void post_admission(RequestsAdmitted admitted, int delay_turn_count);
-  [[nodiscard]] SharedState make_state() const;
 
   TemporaryDirectory index_directory_;
   Chain chain_;
@@ -127,10 +141,13 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   Height last_fill_height_;
   exchange::OrderId last_order_id_;
   std::uint32_t allowance_ = UINT32_MAX;
+  std::weak_ptr<void> stall_;
 
   mutable std::mutex verifier_mutex_;
+  mutable std::mutex prover_mutex_;
   std::mutex mutex_;
   std::optional<ErrorCode> mempool_refusal_;
+  std::optional<Height> peer_height_;
   std::vector<RequestId> submitted_ids_;
   std::deque<GatewayPeerMessage> peer_messages_;
   std::condition_variable peer_message_sent_;
@@ -138,6 +155,7 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   std::atomic<bool> is_admission_unconfirmed_ = false;
   std::atomic<RequestPriority> last_priority_{};
   std::atomic<bool> was_last_client_small_ = false;
+  std::atomic<bool> is_voting_reported_ = false;
   std::unique_ptr<Gateway> gateway_;
 };
 

@@ -81,6 +81,25 @@ TEST_P(HistoryQueryTest, ReportsEveryWayInWhichAnOrderCloses) {
   EXPECT_EQ(get_client_order(8).status, 404);
 }
 
+TEST_P(HistoryQueryTest, FilledAndCancelledQuantityAddUpToTheQuantityOfAClosedOrder) {
+  const auto cancel_remainder = [](std::uint64_t id, std::uint64_t quantity) -> Event {
+    return exchange::RemainderCancelled{.order_id = {id}, .cancelled_quantity = {quantity}};
+  };
+  const Event reduced = exchange::OrderReduced{.order_id = {20}, .cancelled_quantity = {2}, .resting_quantity = {4}};
+  auto replaced = std::get<exchange::OrderReplaced>(replace_order(70, 71, 0, 3));
+  replaced.old_resting_quantity = {5};
+  commit_blocks({{cancel_remainder(20, 3), place_order(20, 0, 7), fill_order(20, 1, 6)},
+                 {reduced, cancel_remainder(30, 10), place_order(30, 0, 0)},
+                 {cancel_order(20, 4), fill_order(40, 2, 8, true), place_order(40, 2, 0), place_order(50, 0, 0)},
+                 {cancel_remainder(60, 5), place_order(60, 0, 9), replace_order(60, 60, 0, 6), cancel_order(60, 6)},
+                 {place_order(70, 0, 5), replaced, fill_order(71, 3, 0)}});
+  for (const auto& [id, expected] :
+       {std::pair{20, "1 9"}, {30, "0 10"}, {40, "2 8"}, {50, "0 null"}, {60, "0 6"}, {70, "0 5"}, {71, "3 0"}}) {
+    const TestResponse order = get_order(id);
+    EXPECT_EQ(order.get_field("/filled_quantity") + " " + order.get_field("/cancelled_quantity"), expected) << id;
+  }
+}
+
 TEST_P(HistoryQueryTest, FollowsReplacementsAndSelectsTheLatestUseOfAClientOrderId) {
   commit_blocks({{place_order(20, 0, 10), fill_order(20, 2, 8)},
                  {fill_order(21, 3, 5, true), replace_order(20, 21, 5, 5)},
@@ -96,6 +115,10 @@ TEST_P(HistoryQueryTest, AveragesThePricesOfTakerAndMakerFillsAcrossReplacements
     std::visit(
         [&](auto& alternative) {
           if constexpr (requires { alternative.price; }) alternative.price = {price};
+          // A replacement keeps its client_order_id.
+          if constexpr (requires { alternative.client_order_id; }) alternative.client_order_id = {2};
+          if constexpr (requires { alternative.maker; })
+            alternative.maker.client_order_id = alternative.taker.client_order_id = {2};
         },
         event);
     return event;
@@ -104,8 +127,8 @@ TEST_P(HistoryQueryTest, AveragesThePricesOfTakerAndMakerFillsAcrossReplacements
       {{set_price(fill_order(20, 1, 9, true), 130), set_price(fill_order(20, 2, 7, true), 110), place_order(20, 3, 7)},
        {fill_order(20, 1, 6), place_order(30, 0, 0)},
        {set_price(replace_order(20, 900, 4, 6), 200), set_price(fill_order(900, 1, 5), 200),
-        set_price(fill_order(901, 2, 3, true), 104), replace_order(900, 901, 7, 3)},
-       {fill_order(901, 3, 0)}});
+        set_price(fill_order(901, 2, 3, true), 104), set_price(replace_order(900, 901, 7, 3), 100)},
+       {set_price(fill_order(901, 3, 0), 100)}});
   EXPECT_EQ(get_order(20).get_field("/filled_notional"), "450");
   EXPECT_EQ(get_order(901).get_field("/filled_notional"), "1158");
   EXPECT_EQ(get_order(901).get_field("/average_fill_price"), "116");

@@ -33,6 +33,16 @@ TEST_F(HttpTest, SubmitsARequestAndReportsItsStatus) {
   EXPECT_EQ(fmt::format("{}", verify_proof(proof)), committed.get_field("/height"));
 }
 
+TEST_F(HttpTest, AcceptsEachFormOfATarget) {
+  for (const char* target : {"/v1/markets/0/book?depth=%35", "/v1/m%61rkets/%30/", "/v1/markets?", "/?utm_source=x",
+                             "http://localhost/v1/markets/0/book?depth=5&", "http://localhost"}) {
+    EXPECT_EQ(send_get(port, target).status, 200) << target;
+  }
+  EXPECT_EQ(send_get(port, "/v1/markets%2f0").status, 404);
+  for (const char* target : {"/v1/markets/%3", "v1/markets", "/v1/markets?%ff%00=1", "/v1/markets/%ff"})
+    EXPECT_EQ(send_get(port, target).get_field("/code"), "malformed") << target;
+}
+
 TEST_F(HttpTest, WaitsForTheFinalStatusOnRequest) {
   const EncodedRequest request = validator.make_request();
   auto response = std::async(send_post, port, "/v1/requests?wait=true", format_request(request));
@@ -137,8 +147,24 @@ TEST_F(HttpTest, RefusesTheCurrentStateButServesTheHistoryWhileCatchingUp) {
 TEST_F(HttpTest, ReportsVotingOnlyOnceExecutionHasCaughtUp) {
   validator.deliver_message(SyncStatus{.is_syncing = true});
   EXPECT_EQ(send_get(port, "/v1/status").get_field("/voting"), "false");
+  EXPECT_FALSE(validator.is_voting_reported());
   validator.deliver_message(SyncStatus{.is_syncing = true, .is_saving_state = true});
   EXPECT_EQ(send_get(port, "/v1/status").get_field("/voting"), "true");
+  EXPECT_TRUE(validator.is_voting_reported());
+}
+
+TEST_F(HttpTest, CountsOnlyLinkedPeersThatReportVoting) {
+  const auto fetch_count = [&] { return send_get(port, "/v1/status").get_field("/voting_peer_count"); };
+  EXPECT_EQ(send_get(port, "/v1/status").get_field("/connected_peer_count"), "3");
+  EXPECT_EQ(fetch_count(), "0");
+  // Peer 4 is a follower.
+  for (const PeerIndex peer : {1, 2, 3, 4}) validator.deliver_message(FromGatewayPeer{peer, VotingStatus{true}});
+  EXPECT_EQ(fetch_count(), "3");
+  validator.deliver_message(FromGatewayPeer{1, VotingStatus{false}});
+  validator.deliver_message(LinkChanged{2, false});
+  validator.deliver_message(LinkChanged{2, true});
+  EXPECT_EQ(fetch_count(), "1");
+  EXPECT_THAT(send_get(admin_port, "/metrics").body, HasSubstr("furrow_peer_voting_validators 1\n"));
 }
 
 TEST_F(HttpTest, IsNotReadyButServesTheStateWhileBackfilling) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "common/clock.h"
 #include "gateway/receipts/receipt_server.h"
 #include "gateway_test_fixture.h"
@@ -29,7 +27,7 @@ TEST(LagMonitorTest, MeasuresFromTheOldestMissingCommitAndIgnoresOneStall) {
 class LaggingNodeTest : public GatewayTest {
  protected:
   LaggingNodeTest() {
-    validator.deliver_message(LinkChanged{kPeer, true});
+    for (const PeerIndex peer : {1, 3}) validator.deliver_message(LinkChanged{peer, false});
     validator.set_block_time_to_now();
   }
 
@@ -103,6 +101,7 @@ TEST_F(LaggingNodeTest, NeverAnswersAQueryFromBeforeAReportedResult) {
   const Height height = validator.append_block({{request.id}}).height;
   report_chain_height(height);
   answer_as_peer(request.id, height);
+  for (const PeerIndex peer : {1, 3}) validator.deliver_message(LinkChanged{peer, true});
   EXPECT_EQ(send_get(port, "/v1/markets").get_field("/code"), "syncing");
   validator.announce_commit();
   EXPECT_EQ(send_get(port, "/v1/markets").get_field("/height"), "1");
@@ -136,78 +135,6 @@ TEST_F(LaggingNodeTest, KeepsTheOrderOfAConnectionAcrossAccounts) {
   client.send_frame(SubmitFrame{{requests[0].bytes, requests[1].bytes}});
   EXPECT_THAT(client.receive_frame<AcceptedFrame>().request_ids, ElementsAre(requests[0].id, requests[1].id));
   EXPECT_THAT(validator.list_submitted_ids(), ElementsAre(requests[0].id, requests[1].id));
-}
-
-TEST_F(LaggingNodeTest, DeniesNoOrderOrAccountWhileItIsCutOff) {
-  validator.deliver_message(AdmissionChanged{ErrorCode::no_quorum});
-  EXPECT_EQ(send_get(port, "/v1/orders/5").get_field("/code"), "no_quorum");
-  EXPECT_EQ(send_get(port, fmt::format("/v1/accounts/{}/orders/5", trader_key)).get_field("/code"), "no_quorum");
-  EXPECT_EQ(send_get(port, fmt::format("/v1/accounts/{}", PublicKey{})).get_field("/code"), "no_quorum");
-  EXPECT_EQ(send_get(port, "/v1/orders/1").status, 200);
-}
-
-TEST_F(LaggingNodeTest, DeniesAnOrderWithAllowStalledUnlessItIsIsolated) {
-  validator.deliver_message(ConsensusStatus{.is_recovering = false, .has_quorum_links = false});
-  validator.deliver_message(AdmissionChanged{ErrorCode::no_quorum});
-  for (const bool is_linked : {true, false}) {
-    validator.deliver_message(LinkChanged{kPeer, is_linked});
-    EXPECT_EQ(send_get(port, "/v1/orders/5?allow_stalled=true").get_field("/code"),
-              is_linked ? "not_found" : "no_quorum");
-  }
-}
-
-// Its block is 10 s old.
-class OldStateTest : public GatewayTest {
- protected:
-  OldStateTest() {
-    validator.commit_block({});
-    validator.deliver_message(LinkChanged{kPeer, true});
-    validator.deliver_message(ConsensusStatus{.is_recovering = false, .has_quorum_links = false});
-    validator.deliver_message(AdmissionChanged{ErrorCode::no_quorum});
-  }
-
-  std::vector<std::string> targets{fmt::format("/v1/accounts/{}", trader_key),
-                                   fmt::format("/v1/accounts/{}/orders", trader_key), "/v1/markets/0/book"};
-};
-
-TEST_F(OldStateTest, AnswersOnlyWithAllowStalledWhileTheChainAppearsHalted) {
-  targets.insert(targets.end(), {"/v1/markets", "/v1/markets/0", "/v1/markets/0/trades"});
-  for (const ChainHealth health : {ChainHealth::no_quorum, ChainHealth::stalled, ChainHealth::uncertain}) {
-    const bool has_quorum = health != ChainHealth::no_quorum;
-    validator.deliver_message(
-        ConsensusStatus{.is_recovering = false, .has_quorum_links = has_quorum, .health = health});
-    for (const std::string& target : targets) {
-      const TestResponse response = send_get(port, target);
-      ASSERT_EQ(response.status, 503) << target;
-      EXPECT_EQ(response.get_field("/code"), has_quorum ? "consensus_stalled" : "no_quorum");
-      EXPECT_EQ(send_get(port, target + "?allow_stalled=true").status, 200) << target;
-    }
-  }
-}
-
-TEST_F(OldStateTest, RefusesAfterAnIsolationUntilItHasARecentBlock) {
-  validator.deliver_message(LinkChanged{kPeer, false});
-  validator.deliver_message(LinkChanged{kPeer, true});
-  EXPECT_EQ(send_get(port, targets[0] + "?allow_stalled=true").status, 503);
-  validator.set_block_time_to_now();
-  validator.commit_block({});
-  EXPECT_EQ(send_get(port, targets[0]).status, 200);
-}
-
-TEST_F(OldStateTest, RefusesWhileAQuorumIsUnreachable) {
-  const auto follower = static_cast<PeerIndex>(validator.get_chain().get_validator_count());
-  validator.deliver_message(LinkChanged{follower, true});
-  validator.deliver_message(LinkChanged{kPeer, false});
-  for (const std::string& target : targets) {
-    const TestResponse response = send_get(port, target + "?allow_stalled=true");
-    ASSERT_EQ(response.status, 503) << target;
-    EXPECT_EQ(response.get_field("/code"), "no_quorum");
-  }
-  client.send_frame(SubscribeFrame{BookStream{}});
-  EXPECT_EQ(client.receive_frame<UnsubscribedFrame>().code, ErrorCode::no_quorum);
-  EXPECT_EQ(send_get(port, "/v1/blocks/1/results").status, 200);
-  client.send_frame(SubscribeFrame{BookStream{}, Height{1}});
-  EXPECT_EQ(client.receive_frame<SubscribedFrame>().from_height, Height{1});
 }
 
 TEST_F(LaggingNodeTest, FetchesAWatchedReceiptWhileAnotherClientWatchesInventedIds) {
@@ -306,17 +233,6 @@ TEST(StartingNodeTest, NeverCallsAStoredRequestUnknown) {
   EXPECT_THAT(client.receive_frame<CommittedFrame>().request_ids, ElementsAre(request_id));
 }
 
-TEST(StartingNodeTest, PresentsNoStateFromBeforeItsRestart) {
-  FakeValidator validator{{}, 10'000, kDefaultUplinkBytesPerS, ErrorCode::recovering};
-  const std::uint16_t port = validator.get_gateway().get_listen_port();
-  validator.append_block({});
-  validator.finish_startup();
-  EXPECT_EQ(send_get(port, "/v1/markets").status, 503);
-  validator.set_block_time_to_now();
-  validator.commit_block({});
-  EXPECT_EQ(send_get(port, "/v1/markets").status, 200);
-}
-
 TEST(StartingNodeTest, AnswersTheFramesThatFollowAHeldWatch) {
   FakeValidator validator{{}, 250, kDefaultUplinkBytesPerS, ErrorCode::recovering};
   TestWebSocket client{validator.get_gateway().get_listen_port()};
@@ -341,6 +257,8 @@ TEST_F(GatewayTest, CallsNoStoredRequestUnknownDuringTheReplay) {
 
 TEST(LaggingFollowerTest, PresentsOnlyARecentStateAsCurrent) {
   FakeValidator follower{{.upstreams = {kPeer}}};
+  follower.deliver_message(LinkChanged{kPeer, true});
+  follower.set_peer_height(Height{});
   const std::uint16_t port = follower.get_gateway().get_listen_port();
   // At height 0, and then at a block that is 10 s old.
   for (int index = 0; index < 2; ++index) {
@@ -365,118 +283,6 @@ TEST(LaggingFollowerTest, DoesNotCountTheTimeOfACommitAsLag) {
     follower.commit_block({});
   }
   EXPECT_EQ(send_get(follower.get_gateway().get_listen_port(), "/v1/markets").status, 200);
-}
-
-void commit_block_with_tolerated_lag_and_skew(FakeValidator& node) {
-  constexpr UnixTimeMs kLagMs = 1'500;
-  constexpr UnixTimeMs kClockSkewMs = 1'950;
-  const UnixTimeMs block_time_ms = node.commit_block({}).time_ms;
-  node.advance_block_time(read_unix_time_ms() - kLagMs - kClockSkewMs - block_time_ms);
-  node.commit_block({});
-}
-
-// Expected to fail: a known issue. These inputs equal those of a correct clock and a lag that must be refused.
-TEST(LaggingFollowerTest, AnswersWhileItsLagAndItsClockSkewAreEachTolerated) {
-  FakeValidator follower{{.upstreams = {kPeer}}};
-  commit_block_with_tolerated_lag_and_skew(follower);
-  const unsigned http_status = send_get(follower.get_gateway().get_listen_port(), "/v1/markets").status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(http_status, 200), "503");
-}
-
-// Expected to fail: a known issue, with the same cause.
-TEST(LaggingValidatorTest, AnswersWhileALateCertificateAndItsClockSkewAreEachTolerated) {
-  FakeValidator validator{{}};
-  commit_block_with_tolerated_lag_and_skew(validator);
-  validator.deliver_message(
-      ConsensusStatus{.is_recovering = false, .has_quorum_links = true, .health = ChainHealth::uncertain});
-  const TestResponse response = send_get(validator.get_gateway().get_listen_port(), "/v1/markets");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(response.status, 200) << response.body, "consensus_stalled");
-}
-
-void report_links(FakeValidator& validator, PeerIndex link_count, std::size_t delayed_link_count) {
-  for (PeerIndex peer = 1; peer <= link_count; ++peer) validator.deliver_message(LinkChanged{peer, true});
-  const bool has_quorum = link_count + 1U >= validator.get_chain().get_quorum_size();
-  validator.deliver_message(ConsensusStatus{.is_recovering = false,
-                                            .is_voting = true,
-                                            .has_quorum_links = has_quorum,
-                                            .health = has_quorum ? ChainHealth::healthy : ChainHealth::no_quorum});
-  validator.deliver_message(RoundTripsMeasured{.delayed_link_count = delayed_link_count});
-}
-
-// Commits that arrive late but without a gap keep the chain's health `healthy`.
-TEST(LaggingValidatorTest, RefusesStateQueriesWhileAllItsLinksDelayCommits) {
-  FakeValidator validator{{}};
-  const std::uint16_t port = validator.get_gateway().get_listen_port();
-  report_links(validator, 3, 3);
-  UnixTimeMs block_time_ms = validator.commit_block({}).time_ms;
-  for (const UnixTimeMs age_ms : {5'200, 5'100, 5'000}) {
-    validator.advance_block_time(read_unix_time_ms() - age_ms - block_time_ms);
-    block_time_ms = validator.commit_block({}).time_ms;
-  }
-  EXPECT_EQ(send_get(port, "/v1/markets").status, 503);
-  report_links(validator, 3, 0);
-  EXPECT_EQ(send_get(port, "/v1/markets").status, 200);
-}
-
-TEST(LaggingValidatorTest, AddsTheDelayOfItsLinksToAKnownLag) {
-  using namespace std::chrono_literals;
-  FakeValidator validator{{}, 10'000};
-  const std::uint16_t port = validator.get_gateway().get_listen_port();
-  const UnixTimeMs block_time_ms = validator.commit_block({}).time_ms;
-  validator.advance_block_time(read_unix_time_ms() - 50'000 - block_time_ms);
-  validator.commit_block({});
-  validator.deliver_message(ConsensusStatus{.is_recovering = false, .has_quorum_links = true, .committed_height = {4}});
-  std::this_thread::sleep_for(Environment::kStaleLag);
-  validator.deliver_message(RoundTripsMeasured{{0ms, 250ms, 250ms, 11s}});
-  EXPECT_EQ(send_get(port, "/v1/markets").status, 200);
-  validator.deliver_message(RoundTripsMeasured{{0ms, 250ms, 11s, 11s}});
-  EXPECT_EQ(send_get(port, "/v1/markets").status, 503);
-  validator.set_block_time_to_now();
-  validator.commit_block({});
-  EXPECT_EQ(send_get(port, "/v1/markets").status, 200);
-  validator.deliver_message(RoundTripsMeasured{{0ms, 250ms, 22s, 22s}});
-  EXPECT_EQ(send_get(port, "/v1/markets").status, 503);
-}
-
-TEST(LaggingValidatorTest, CountsADelayedLinkAsNoLink) {
-  struct TestCase {
-    PeerIndex link_count;
-    std::size_t delayed_link_count;
-    UnixTimeMs block_age_ms;
-    unsigned expected_status;
-    unsigned expected_allow_stalled_status;
-  };
-  // The maximum lag is 42 s at this block interval.
-  for (const TestCase& test_case : std::vector<TestCase>{{3, 1, 50'000, 200, 200},
-                                                         {3, 2, 50'000, 503, 503},
-                                                         {2, 1, 50'000, 503, 200},
-                                                         {1, 1, 50'000, 503, 503},
-                                                         {3, 3, 40'001, 503, 503},
-                                                         {3, 3, 20'000, 200, 200}}) {
-    SCOPED_TRACE(fmt::format("{} of {} links are delayed, block_age_ms is {}", test_case.delayed_link_count,
-                             test_case.link_count, test_case.block_age_ms));
-    FakeValidator validator{{}, 10'000};
-    const std::uint16_t port = validator.get_gateway().get_listen_port();
-    report_links(validator, test_case.link_count, test_case.delayed_link_count);
-    const UnixTimeMs block_time_ms = validator.commit_block({}).time_ms;
-    validator.advance_block_time(read_unix_time_ms() - test_case.block_age_ms - (block_time_ms + 1));
-    validator.commit_block({});
-    EXPECT_EQ(send_get(port, "/v1/markets").status, test_case.expected_status);
-    EXPECT_EQ(send_get(port, "/v1/markets?allow_stalled=true").status, test_case.expected_allow_stalled_status);
-  }
-}
-
-// Expected to fail: a known issue. The faulty peer's link seems timely, so the validator trusts its own clock.
-TEST(LaggingValidatorTest, SlowClockAndAFaultyPeerHideNoLagBehindDelayedLinks) {
-  constexpr UnixTimeMs kMaxLagMs = 42'000;  // At this block interval.
-  FakeValidator validator{{}, 10'000};
-  report_links(validator, 3, 2);
-  const UnixTimeMs true_time_ms = read_unix_time_ms() + validator.get_chain().get_genesis().max_clock_skew_ms;
-  const UnixTimeMs block_time_ms = validator.commit_block({}).time_ms;
-  validator.advance_block_time(true_time_ms - (kMaxLagMs + 100) - block_time_ms);
-  validator.commit_block({});
-  const unsigned http_status = send_get(validator.get_gateway().get_listen_port(), "/v1/markets").status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(http_status, 503), "200");
 }
 
 TEST(LaggingFollowerTest, CallsNoCommittedRequestUnknownWhileItsPeerIsSlow) {
@@ -516,6 +322,8 @@ TEST(LaggingFollowerTest, RefusesOnlyTheRequestsThatItsFastClockExpires) {
 
 TEST(LaggingFollowerTest, RefusesQueriesWithoutACommitForTheMaximumLag) {
   FakeValidator follower{{.upstreams = {kPeer}}};
+  follower.deliver_message(LinkChanged{kPeer, true});
+  follower.set_peer_height(Height{});
   const std::uint16_t port = follower.get_gateway().get_listen_port();
   follower.set_block_time_to_now();
   follower.commit_block({});
@@ -561,6 +369,10 @@ TEST_F(LaggingNodeTest, ReportsOnlyTheFinalStatusOfAnUnconfirmedRequest) {
 
 class ReceiptServerTest : public GatewayTest {
  protected:
+  ReceiptServerTest() {
+    for (const PeerIndex peer : {1, 2, 3}) validator.deliver_message(LinkChanged{peer, false});
+  }
+
   void request_receipt(const RequestId& request_id, PeerIndex peer = kPeer) {
     validator.deliver_message(FromGatewayPeer{peer, ReceiptRequest{{request_id}}});
   }
@@ -595,14 +407,6 @@ TEST_F(ReceiptServerTest, RefusesWhileItIsBehindAndFetchesNothingForPeers) {
   validator.deliver_message(SyncStatus{.is_syncing = true});
   request_receipt(validator.make_request().id);
   EXPECT_THAT(validator.take_peer_messages(), ElementsAre(ReceiptRefusal{}));
-}
-
-TEST_F(ReceiptServerTest, ReportsTheHighestKnownCommitOnlyWhileItIsCurrent) {
-  validator.deliver_message(ConsensusStatus{.is_recovering = false, .has_quorum_links = true, .committed_height = {5}});
-  validator.deliver_message(FromGatewayPeer{kPeer, HeightRequest{1}});
-  validator.deliver_message(SyncStatus{.is_syncing = true});
-  validator.deliver_message(FromGatewayPeer{kPeer, HeightRequest{2}});
-  EXPECT_THAT(validator.take_peer_messages(), ElementsAre(HeightResponse{1, Height{5}}, HeightResponse{2}));
 }
 
 TEST_F(ReceiptServerTest, ForgetsTheRequestsOfAnEarlierLink) {

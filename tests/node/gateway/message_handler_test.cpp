@@ -1,44 +1,12 @@
 #include "gateway/message_handler.h"
 
-#include <gmock/gmock.h>
-
-#include "component_support/test_network.h"
-#include "gateway/transport/frame_json.h"
+#include "environment_fixture.h"
 
 namespace furrow::gateway {
 namespace {
 
-class RecordingClient final : public Client {
- public:
-  using Client::Client;
-
-  [[nodiscard]] bool is_open() const override { return true; }
-  [[nodiscard]] FrameFormat get_format() const override { return FrameFormat::json; }
-  void send_shared_frame(OutgoingFrame& frame) override { frames.push_back(frame.get_frame()); }
-  [[nodiscard]] bool is_drained() const override { return true; }
-  void wait_until_drained(std::function<void()> /*resume*/) override {}
-
-  std::vector<ServerFrame> frames;
-};
-
-// No thread is started: the test runs the jobs.
-class MessageHandlerTest : public testing::Test, private Outbox {
+class MessageHandlerTest : public EnvironmentTest {
  protected:
-  void send_envelope(Envelope /*envelope*/) override {}
-  void send_to_peers(std::span<const PeerIndex> /*peers*/, PeerMessage /*message*/) override {}
-  void stop_validator(StopReason /*reason*/, Error error) override { FAIL() << error.message; }
-
-  TestNetwork network{4};
-  MetricRegistry registry;
-  WorkerPool pool{"test", 1, ThreadPriority::throughput};
-  SharePointer root = std::make_shared<Share>();
-  Environment environment{.context = {network.chain, 0, network.signers[0], *network.verifier, *this, registry, 1},
-                          .listener_share = root,
-                          .scheduler = {pool.get_context(), root},
-                          .parser = {{pool, pool}, root, QueueId::parser},
-                          .queries = {{pool, pool}, root, QueueId::queries},
-                          .scans = {{pool, pool}, root, QueueId::scans},
-                          .commit_clock = CommitClock{network.chain.get_genesis()}};
   PendingBlocks pending_blocks;
   RequestMetrics metrics{registry};
   LookupScheduler lookups{environment};
@@ -46,9 +14,9 @@ class MessageHandlerTest : public testing::Test, private Outbox {
   RequestTracker tracker{environment, pending_blocks, policy, lookups, metrics};
   RequestVerifier verifier{environment, {pool, pool}, {}};
   RequestSubmitter submitter{environment, tracker, policy, verifier, lookups, metrics};
-  StreamHub streams{environment, pending_blocks};
+  QueryBarrier barrier{environment};
+  StreamHub streams{environment, barrier, pending_blocks};
   MessageHandler handler{environment, submitter, tracker, streams};
-  std::shared_ptr<RecordingClient> client = std::make_shared<RecordingClient>(root->add_connection("a"));
   std::string content = R"({"type": "configure", "book_interval_ms": 7})" + std::string(kMaxInlineJsonBytes, ' ');
 };
 
@@ -68,14 +36,39 @@ TEST_F(MessageHandlerTest, ReadsNoConnectionBufferOnTheParserThread) {
   EXPECT_EQ(client->get_settings().book_interval_ms, 7);
 }
 
-using EnvironmentTest = MessageHandlerTest;
+using JobQueueTest = EnvironmentTest;
 
-TEST_F(EnvironmentTest, DetectsASuspensionThatStoppedTheMonotonicClock) {
+TEST_F(JobQueueTest, GivesAWorkerOneLargeJobOrSeveralSmallOnes) {
+  for (const auto& [size, expected_count] : {std::pair{JobSize::large, 1}, {JobSize::small, 16}}) {
+    int started_count = 0;
+    int finished_count = 0;
+    const auto make_work = [&] {
+      ++started_count;
+      return [] { return 1; };
+    };
+    for (int index = 0; index < 40; ++index)
+      environment.queries.queue_job(client->get_share(), make_work, [&](int count) { finished_count += count; }, size);
+    EXPECT_EQ(started_count, expected_count);
+    pool.get_context().poll();
+    EXPECT_EQ(finished_count, 40);
+  }
+}
+
+using HeightPollerTest = EnvironmentTest;
+
+TEST_F(HeightPollerTest, CountsASuspensionThatStoppedTheMonotonicClock) {
+  HeightPoller& poller = environment.height_poller;
+  environment.linked_validators = {1, 2};
   Instant now{MonotonicTime{}, 1'800'000'000'000};
-  environment.heartbeat_time = now;
-  EXPECT_FALSE(environment.has_been_paused(now));
+  NextDeadline deadline{now.monotonic};
+  const HeightResponse heights{0, Height{}, Height{}};
+  ASSERT_TRUE(poller.request_refresh(now.monotonic));
+  poller.advance({}, heights, now, deadline);
+  for (const PeerIndex peer : {1, 2}) poller.handle_response(peer, heights);
+  poller.advance({}, heights, now, deadline);
+  EXPECT_EQ(poller.get_confirmation_age(HeightPoller::Rule::quorum, now), Duration{});
   now.unix_ms += 60'000;
-  EXPECT_TRUE(environment.has_been_paused(now));
+  EXPECT_EQ(poller.get_confirmation_age(HeightPoller::Rule::quorum, now), std::chrono::minutes{1});
 }
 
 }  // namespace

@@ -45,6 +45,20 @@ TEST_F(SplitInputTest, LimitsChunkExtensionsAndTheTrailer) {
   EXPECT_EQ(send_pieces({kChunkedHeader, "0\r\na: " + std::string(9'000, 'b') + "\r\n\r\n"}).status, 413);
 }
 
+TEST_F(SplitInputTest, IgnoresUpgradeFieldsInATrailer) {
+  EXPECT_EQ(send_pieces({"GET /v1/ws HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n",
+                         "0\r\nConnection: upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n"
+                         "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"})
+                .status,
+            404);
+}
+
+TEST_F(SplitInputTest, SendsNoInterimResponseToAnHttp10Client) {
+  EXPECT_EQ(
+      send_pieces({"POST /v1/requests HTTP/1.0\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n", "x"}).status,
+      400);
+}
+
 TEST_F(SplitInputTest, RefusesAnUnsupportedTransferCoding) {
   EXPECT_EQ(send_pieces({"GET /livez HTTP/1.1\r\nTransfer-Encoding: gzip\r\n\r\n"}).status, 400);
 }

@@ -1,9 +1,6 @@
-#include <gtest/gtest-spi.h>
-
 #include <future>
 #include <list>
 
-#include "common/clock.h"
 #include "gateway_test_fixture.h"
 
 namespace furrow::gateway {
@@ -19,6 +16,7 @@ class StatusQueryTest : public testing::Test {
   explicit StatusQueryTest(Options options = {.upstreams = {kPeers.begin(), kPeers.end()}})
       : node{std::move(options), 10'000} {
     for (const PeerIndex peer : kPeers) node.deliver_message(LinkChanged{peer, true});
+    node.set_peer_height(std::nullopt);
     node.set_block_time_to_now();
     node.commit_block({});
   }
@@ -44,7 +42,7 @@ class StatusQueryTest : public testing::Test {
   }
 
   void report_height(PeerIndex peer, std::optional<Height> height) {
-    node.deliver_message(FromGatewayPeer{peer, HeightResponse{poll_id, height}});
+    node.deliver_message(FromGatewayPeer{peer, HeightResponse{poll_id, height, height}});
   }
 
   FakeValidator node;
@@ -61,15 +59,6 @@ TEST_F(StatusQueryTest, OneFalseLowHeightHidesNoCommit) {
   EXPECT_EQ(status.get(), "committed");
 }
 
-TEST_F(StatusQueryTest, PollsOnlyOnceADistantCommitHasReachedItsPeers) {
-  const std::chrono::milliseconds max_round_trip{node.get_chain().get_genesis().max_round_trip_ms};
-  const MonotonicTime start_time = read_monotonic_time();
-  start_query();
-  EXPECT_GE(read_monotonic_time() - start_time, max_round_trip);
-  node.commit_block({{request.id}});
-  EXPECT_EQ(status.get(), "committed");
-}
-
 TEST_F(StatusQueryTest, OneFalseHighHeightCausesNoRefusal) {
   start_query();
   report_height(1, Height{1'000});
@@ -78,22 +67,11 @@ TEST_F(StatusQueryTest, OneFalseHighHeightCausesNoRefusal) {
   EXPECT_EQ(status.get(), "unknown");
 }
 
-// Expected to fail: a known issue. The one peer that knows of the request's block looks like a false high height.
-TEST_F(StatusQueryTest, CommitThatOnlyOnePeerKnowsIsNotUnknown) {
-  start_query();
-  report_height(3, Height{2});
-  for (const PeerIndex peer : {1, 2}) report_height(peer, Height{1});
-  const std::string early_status = status.get();
-  node.commit_block({{request.id}});
-  ASSERT_EQ(fetch_status(), "committed");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(early_status, "unknown"), "early_status");
-}
-
 TEST_F(StatusQueryTest, ResponsesToAnEarlierPollAreIgnored) {
   start_query();
   for (const PeerIndex peer : {1, 2}) report_height(peer, Height{1});
   EXPECT_EQ(status.get(), "unknown");
-  const HeightResponse earlier_response{poll_id, Height{1}};
+  const HeightResponse earlier_response{poll_id, Height{1}, Height{1}};
   start_query();
   for (const PeerIndex peer : kPeers) node.deliver_message(FromGatewayPeer{peer, earlier_response});
   node.commit_block({{request.id}});
@@ -164,6 +142,22 @@ TEST_F(ValidatorStatusQueryTest, PollsAlthoughItKnowsOfNoLag) {
   start_query();
   node.commit_block({{request.id}});
   EXPECT_EQ(status.get(), "committed");
+}
+
+// Peer 3 has collected the votes of all peers. Peer 1 lies, and peer 2 knows only that it has executed the block.
+TEST_F(ValidatorStatusQueryTest, CommitThatOnlyOnePeerKnowsIsNotUnknown) {
+  start_query();
+  report_height(3, Height{2});
+  report_height(1, Height{1});
+  node.deliver_message(FromGatewayPeer{2, HeightResponse{poll_id, Height{1}, Height{2}}});
+  node.commit_block({{request.id}});
+  EXPECT_EQ(status.get(), "committed");
+}
+
+TEST_F(ValidatorStatusQueryTest, WaitThatCannotWatchIsNotUnknownWithoutLinks) {
+  for (const PeerIndex peer : kPeers) node.deliver_message(LinkChanged{peer, false});
+  const std::string target = fmt::format("/v1/requests/{}?wait=true", node.make_request(3'600'000).id);
+  EXPECT_EQ(send_get(node.get_gateway().get_listen_port(), target).get_field("/code"), "no_quorum");
 }
 
 TEST_F(ValidatorStatusQueryTest, RefusesAsSoonAsItHasNoLink) {

@@ -128,7 +128,8 @@ TEST(PipelineMonitorTest, RatesExcludeABacklogThatIsOlderThanTheWindow) {
   const Chain chain{Genesis{.validators = std::vector<GenesisValidator>(4)}};
   PipelineMonitor monitor{chain, {}};
   MonotonicTime now{100s};
-  StoreCommit commit{std::vector<ExecutedBlock>(1)};
+  StoreCommit commit{std::vector<ExecutedBlock>(1), std::make_shared<QuorumCertificate>()};
+  commit.blocks[0].committed.full_block.block = Block{BlockContent{}};
   exchange::ExchangeTotals totals;
   // The chain has 1,000 orders per second, and this node commits them five times as fast.
   for (int index = 0; index <= 500; ++index) {

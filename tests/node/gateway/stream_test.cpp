@@ -193,13 +193,37 @@ TEST_F(StreamTest, SendsTheTradesOfOneMarketOrOfAll) {
   EXPECT_EQ(verify_proof(all_trades.proof.value()), Height{1});
 }
 
+TEST_F(StreamTest, ProvesThatAMarketStreamIsComplete) {
+  using enum exchange::MarketStreamKind;
+  const exchange::MarketId market{1};
+  const auto list_page_indexes = [](const EventProof& proof) {
+    std::vector<std::uint32_t> indexes;
+    std::ranges::transform(proof.pages, std::back_inserter(indexes), &PageProof::page_index);
+    return indexes;
+  };
+  const std::vector<Stream> streams{TradeStream{market}, TradeStream{}, PriceStream{market}};
+  for (const Stream& stream : streams) subscribe_client({.stream = stream, .send_proofs = true});
+  validator.commit_block({{{}, {make_fill(1, {}, 1), exchange::FundingApplied{market}}},
+                          {{}, {exchange::MarketStreamAdvanced{trades, market, 1}}},
+                          {{}, {exchange::MarketStreamAdvanced{trades, std::nullopt, 1}}},
+                          {{}, {exchange::MarketStreamAdvanced{prices, market, 1}}}});
+  for (std::uint32_t page_index = 1; page_index <= streams.size(); ++page_index) {
+    const auto frame = client.receive_frame<StreamFrame>();
+    EXPECT_EQ(frame.events.size(), 1);
+    EXPECT_THAT(list_page_indexes(frame.proof.value()), ElementsAre(0, page_index));
+  }
+  const std::string proof = send_get(port, "/v1/markets/1/funding?proofs=true").get_field("/blocks/0/proof");
+  EXPECT_THAT(list_page_indexes(*json::parse_record<EventProof>(proof)), ElementsAre(0, 3));
+}
+
 TEST_F(StreamTest, SendsPendingEventsOnlyOnRequestAndRetractsThem) {
   subscribe_client({TradeStream{}});
   subscribe_client({.stream = account_stream, .send_pending_results = true});
   validator.execute_shadow_block(Height{1}, Hash{{1}}, {{{}, {make_fill(4)}}});
-  validator.deliver_message(ShadowDiscarded{Height{1}, Hash{{1}}});
   EXPECT_EQ(client.receive_frame<PendingStreamFrame>(),
             (PendingStreamFrame{account_stream, Height{1}, Hash{{1}}, {make_fill(0)}}));
+  // A block that is discarded before the subscriber has been served yields neither frame.
+  validator.deliver_message(ShadowDiscarded{Height{1}, Hash{{1}}});
   EXPECT_EQ(client.receive_frame<RetractedFrame>().block_id, Hash{{1}});
 }
 
@@ -259,7 +283,7 @@ TEST_F(StreamTest, MissesNoEventOfANewAccountAmongManyThatDoNotExist) {
   }
 }
 
-TEST_F(StreamTest, ContinuesFromTheHistoryWhenTheBacklogOverflows) {
+TEST_F(StreamTest, SendsEachBlockOfALongCommit) {
   constexpr std::uint64_t kBlockCount = 150;
   subscribe_client({account_stream});
   for (std::uint64_t height = 1; height <= kBlockCount; ++height)
@@ -334,6 +358,29 @@ TEST_F(StreamTest, ConflatesBookChangesAndSendsTheLastOnesWithoutAFurtherBlock) 
     cursor = frame.height + 1;
   }
   EXPECT_LT(frame_count, kBlockCount);
+}
+
+// So many connections congest the I/O thread, whose writes then go to other threads.
+TEST_F(StreamTest, SendsEveryBookChangeToManyConnectionsWhileOthersClose) {
+  constexpr std::size_t kClientCount = 450;
+  constexpr std::uint64_t kBlockCount = 40;
+  std::list<TestWebSocket> clients;
+  while (clients.size() < kClientCount) {
+    clients.emplace_back(port).send_frame(SubscribeFrame{BookStream{}, Height{1}});
+    std::ignore = clients.back().receive_frame<SubscribedFrame>();
+  }
+  for (std::uint64_t height = 1; height <= kBlockCount; ++height) {
+    validator.commit_block({{{}, {make_placed(kTrader, height)}}});
+    clients.pop_front();
+  }
+  for (TestWebSocket& subscriber : clients) {
+    for (Height cursor{1}; cursor.value <= kBlockCount;) {
+      const auto frame = subscriber.receive_frame<StreamFrame>();
+      ASSERT_EQ(frame.from_height, cursor);
+      ASSERT_EQ(frame.book_changes.at(0).quantity_change, 5 * (frame.height.value + 1 - cursor.value));
+      cursor = frame.height + 1;
+    }
+  }
 }
 
 class ScarceOutputTest : public StreamTest {
@@ -418,7 +465,11 @@ TEST_F(SlowReaderTest, ConflatesABookStreamInsteadOfClosingIt) {
   std::vector<Event> events;
   while (events.size() < kLevelCount) events.push_back(make_placed(kTrader, 1, 500'000'000 + events.size()));
   subscribe_client({BookStream{}});
-  for (std::uint64_t index = 0; index < kBookBlockCount; ++index) validator.commit_block({{{}, events}});
+  for (std::uint64_t index = 0; index < kBookBlockCount; ++index) {
+    validator.commit_block({{{}, events}});
+    // The client reads no ping, and under a sanitizer this loop outlasts the gateway's idle timeout.
+    client.send_frame(ConfigureFrame{});
+  }
   for (std::uint64_t quantity = 0; quantity < 5 * kBookBlockCount;) {
     const auto frame = client.receive_frame<StreamFrame>();
     quantity += frame.book_changes.at(kLevelCount - 1).quantity_change;

@@ -1,3 +1,6 @@
+#include <thread>
+
+#include "common/clock.h"
 #include "gateway_test_fixture.h"
 
 namespace furrow::gateway {
@@ -93,6 +96,58 @@ TEST_F(SubmissionTest, RefusesBadInputWithASpecificCode) {
   EXPECT_EQ(submit_refused_request(validator.make_request(30'000, FakeValidator::kStrangerIndex).bytes),
             ErrorCode::unknown_account);
   EXPECT_TRUE(validator.list_submitted_ids().empty());
+}
+
+TEST_F(SubmissionTest, RefusesAMalformedOrSupersededSequenceAndAdmitsOneThatAwaitsItsPredecessor) {
+  using exchange::Sequence;
+  const auto make_request = [&](std::vector<exchange::Action> actions, const exchange::Action& last_action) {
+    actions.push_back(last_action);
+    return validator.make_request(30'000, FakeValidator::kTraderIndex, std::move(actions));
+  };
+  EXPECT_EQ(submit_refused_request(make_request({}, Sequence{9, 9}).bytes), ErrorCode::malformed);
+  EXPECT_EQ(submit_refused_request(make_request({Sequence{9}}, exchange::CancelAll{}).bytes), ErrorCode::malformed);
+  const EncodedRequest superseded = make_request({}, Sequence{FakeValidator::kSessionNumber});
+  EXPECT_EQ(submit_refused_request(superseded.bytes), ErrorCode::superseded);
+  const EncodedRequest largest = make_request({exchange::kMaxActionsPerRequest, exchange::CancelAll{}}, Sequence{9, 8});
+  client.send_frame(SubmitFrame{{largest.bytes}});
+  EXPECT_THAT(client.receive_frame<AcceptedFrame>().request_ids, ElementsAre(largest.id));
+
+  validator.commit_block({{superseded.id}});
+  client.send_frame(SubmitFrame{{superseded.bytes}});
+  EXPECT_THAT(client.receive_frame<CommittedFrame>().request_ids, ElementsAre(superseded.id));
+}
+
+TEST_F(SubmissionTest, RefusesTheNonceTagsOfRulesVersion4OnlyInATradersUnorderedRequest) {
+  const auto sign_with_tag = [&](std::uint64_t tag, std::uint8_t signer_index, const exchange::Action& action) {
+    const crypto::Signer& signer = get_test_signer(signer_index);
+    return sign_request(validator.get_chain().get_id(),
+                        {signer.get_public_key(), {}, tag << 56U, read_unix_time_ms() + 30'000, {action}}, signer)
+        .bytes;
+  };
+  for (const std::uint64_t tag : {0xC5, 0xC6}) {
+    EXPECT_EQ(submit_refused_request(sign_with_tag(tag, FakeValidator::kTraderIndex, exchange::CancelAll{})),
+              ErrorCode::malformed);
+    client.send_frame(SubmitFrame{{sign_with_tag(tag, FakeValidator::kTraderIndex, exchange::Sequence{9}),
+                                   sign_with_tag(tag, FakeValidator::kBridgeIndex, exchange::DepositOnce{}),
+                                   sign_with_tag(tag + 2, FakeValidator::kTraderIndex, exchange::CancelAll{})}});
+    EXPECT_EQ(client.receive_frame<AcceptedFrame>().request_ids.size(), 3);
+  }
+}
+
+TEST_F(SubmissionTest, RefusesAnExpiryThatTheNextBlockCouldSkipAsTooEarly) {
+  const std::int64_t max_lifetime_ms = validator.get_chain().get_genesis().max_request_lifetime_ms;
+  validator.set_block_time_to_now();
+  const UnixTimeMs block_time_ms = validator.commit_block({}).time_ms;
+  while (read_unix_time_ms() <= block_time_ms) std::this_thread::sleep_for(std::chrono::milliseconds{1});
+  const EncodedRequest request = validator.make_request(max_lifetime_ms);
+  client.send_frame(SubmitFrame{{request.bytes}});
+  const auto refusal = client.receive_frame<RefusedFrame>();
+  EXPECT_EQ(refusal.code, ErrorCode::expiry_too_late);
+  EXPECT_EQ(block_time_ms + max_lifetime_ms + refusal.retry_after_ms, get_expiry_ms(request.id));
+  validator.advance_block_time(refusal.retry_after_ms);
+  validator.commit_block({});
+  client.send_frame(SubmitFrame{{request.bytes}});
+  EXPECT_THAT(client.receive_frame<AcceptedFrame>().request_ids, ElementsAre(request.id));
 }
 
 TEST(SubmissionExpiryTest, RefusesAnExpiryWithinOneBlockInterval) {

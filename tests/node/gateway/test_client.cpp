@@ -22,7 +22,9 @@ beast::error_code run_operation(asio::io_context& context, Starter start_operati
   std::optional<beast::error_code> result;
   start_operation([&](beast::error_code error, std::size_t /*byte_count*/) { result = error; });
   context.restart();
-  while (!result && context.run_one_for(kTimeout) != 0) {
+  // The gateway's pings run handlers too, and must not extend the timeout.
+  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  while (!result && context.run_one_until(deadline) != 0) {
   }
   if (!result) throw std::runtime_error{"timeout while reading from the gateway"};
   return *result;

@@ -144,11 +144,11 @@ TEST_F(IndexTest, KeepsItsFilesAcrossARestart) {
   EXPECT_LT(history.read_count, 30);
 }
 
-TEST_F(IndexTest, WritesTheSameFileAsTheFirstReleaseWithAnIndex) {
+TEST_F(IndexTest, WritesThePinnedFileOfFormatVersion2) {
   commit_blocks(16);
   const auto [name, content] = *disk.copy_image().begin();
   EXPECT_EQ(fmt::format("{} {}", name, crypto::compute_sha256(content)),
-            "000000000001-000000000020-1.run 40a615b5a699072be1a74cc5f0bbad51e18095ab4ee70f04679fbe568afc8482");
+            "000000000001-000000000020-1.run 0d1b69c3608e04c417bf5aeaa6b732948aea6af1f77ae6a86adf80f401084880");
 }
 
 TEST_F(IndexTest, MissesNoBlockAfterAPowerLossOrCrashAtAnyWrite) {

@@ -175,6 +175,23 @@ TEST_F(DeliveryTest, QueueOverflowClosesOnlyTheLinkThatDoesNotRead) {
   EXPECT_EQ(node_.count_link_changes(1), 1U);
 }
 
+TEST_F(DeliveryTest, StalledLaneThreadDropsFramesAboveTheTotalLimitAndClosesTheirLinks) {
+  constexpr std::size_t kLimitBytes = 10'000;
+  TestNode node{{.network = {.max_total_queue_bytes = kLimitBytes}}};
+  const TestNode first_peer{{.self = 1, .network = {.validator_addresses = {node.get_address()}}}};
+  const TestNode second_peer{{.self = 2, .network = {.validator_addresses = {node.get_address()}}}};
+  for (const PeerIndex peer : {1, 2}) ASSERT_TRUE(node.wait_for_link_changes(peer, 1));
+  // The thread runs no command during this task.
+  node.get_control_loop().post_task([&] {
+    for (std::uint64_t index = 0; index < kLimitBytes; ++index) node.send_message(1, make_control_message(index));
+    node.send_message(2, make_control_message(0));
+  });
+  for (const PeerIndex peer : {1, 2}) EXPECT_TRUE(node.wait_for_link_changes(peer, 3));
+  EXPECT_TRUE(second_peer.get_messages(0, Lane::control).empty());
+  node.send_message(2, make_control_message(1));
+  EXPECT_TRUE(second_peer.wait_for_messages(0, Lane::control, 1));
+}
+
 TEST_F(DeliveryTest, TotalQueueLimitClosesTheLongestQueue) {
   TestNode node{{.network = {.max_bulk_queue_bytes = 1024 * kMebibyte, .max_total_queue_bytes = 8 * kMebibyte}}};
   TestNode peer{{.self = 1, .network = {.validator_addresses = {node.get_address()}}}};

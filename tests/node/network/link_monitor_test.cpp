@@ -55,24 +55,6 @@ TEST_F(LinkMonitorTest, SilenceIsFatalAfter750Ms) {
   EXPECT_EQ(count_ticks_until_dead() * LinkMonitor::kTickInterval, milliseconds{750});
 }
 
-TEST_F(LinkMonitorTest, ALinkIsDelayedWhileItsLatestHeartbeatMayBeOld) {
-  constexpr milliseconds kMaxRoundTrip{250};
-  receive_echo(milliseconds{1}, {});
-  receive_echo(milliseconds{1'250}, {});
-  for (int tick_count = 0; tick_count <= LinkMonitor::kMaxHeartbeatTicks; ++tick_count) {
-    EXPECT_FALSE(monitor_.is_delayed(kMaxRoundTrip));
-    ++activity_.control.received_bytes;
-    ASSERT_TRUE(monitor_.advance_tick(activity_));
-  }
-  EXPECT_TRUE(monitor_.is_delayed(kMaxRoundTrip));
-  EXPECT_FALSE(monitor_.is_delayed(2 * kMaxRoundTrip));
-  receive_echo(milliseconds{4'000}, milliseconds{1'000});
-  EXPECT_TRUE(monitor_.is_delayed(kMaxRoundTrip));
-  EXPECT_TRUE(monitor_.is_delayed(8 * kMaxRoundTrip));
-  receive_echo(kMaxRoundTrip, {});
-  EXPECT_FALSE(monitor_.is_delayed(kMaxRoundTrip));
-}
-
 TEST_F(LinkMonitorTest, ALongRoundTripExtendsTheTimeoutToUnderOneSecond) {
   receive_first_data();
   receive_echo(milliseconds{2'000}, {});

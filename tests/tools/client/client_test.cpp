@@ -6,7 +6,7 @@
 
 #include "client/blocking_client.h"
 #include "client_fixture/scripted_server.h"
-#include "crypto/ed25519.h"
+#include "client_fixture/test_chain.h"
 
 namespace furrow::client {
 namespace {
@@ -17,17 +17,6 @@ using testing::HasSubstr;
 
 constexpr std::uint32_t kRetryAfterMs = 700;
 
-crypto::Ed25519Signer make_signer(std::uint8_t index) { return crypto::Ed25519Signer{crypto::PrivateKey{{index}}}; }
-
-Chain make_chain() {
-  Genesis genesis{
-      .chain_name = "client-test", .block_interval_ms = 10, .exchange = exchange::make_default_config(1, {}, {})};
-  for (std::uint8_t index = 0; index < 4; ++index) {
-    genesis.validators.push_back({std::to_string(index), make_signer(index).get_public_key()});
-  }
-  return Chain{genesis};
-}
-
 template <typename Frame>
 Reply make_reply(Frame frame) {
   return {{encode(ServerFrame{std::move(frame)})}};
@@ -36,8 +25,9 @@ Reply make_reply(Frame frame) {
 class ClientTest : public testing::Test {
  protected:
   // A block at `height` that holds the request's receipt, certified by validators 0 to 2.
-  [[nodiscard]] CommittedFrame make_commit(Height height = {5}, UnixTimeMs time_ms = 1, ByteView events = {}) const {
-    const Bytes page = encode(Receipt{request_.id, events});
+  [[nodiscard]] CommittedFrame make_commit(Height height = {5}, UnixTimeMs time_ms = 1, ByteView events = {},
+                                           const std::optional<RequestId>& id = {}) const {
+    const Bytes page = encode(Receipt{id.value_or(request_.id), events});
     const BlockResults results{{page, {static_cast<std::uint32_t>(page.size())}}};
     QuorumCertificate certificate{{.height = height + 2}};
     certificate.data.committed_header = {
@@ -63,6 +53,54 @@ class ClientTest : public testing::Test {
       return replies[std::min(index++, replies.size() - 1)];
     });
     options_.endpoints.push_back(servers_.back().get_endpoint());
+  }
+
+  // The server executes requests by the session rule, but refuses those for which `find_refusal` gives a code.
+  void add_session_server(std::function<std::optional<ErrorCode>(const exchange::RequestBody&)> find_refusal) {
+    servers_.emplace_back([this, find_refusal = std::move(find_refusal)](const Bytes& bytes) {
+      if (bytes.empty()) return Reply{};
+      const exchange::RequestBody body = decode<SignedRequest>(bytes)->body;
+      const RequestId id =
+          make_request_id(compute_request_digest(verifier_.get_chain().get_id(), bytes), body.expiry_ms);
+      if (const auto code = find_refusal(body)) return make_reply(RefusedFrame{{id}, *code, kRetryAfterMs});
+      const std::scoped_lock lock{mutex_};
+      const auto [number, after] = *exchange::find_sequence(body);
+      if (current_number_ < after || current_number_ >= number) return make_reply(AcceptedFrame{{id}});
+      std::ranges::copy(exchange::get_payload_actions(body), std::back_inserter(executed_actions_));
+      const exchange::Event event = exchange::SessionAdvanced{std::exchange(current_number_, number)};
+      return make_reply(make_commit({number}, read_unix_time_ms(), encode(event), id));
+    });
+    options_.endpoints.push_back(servers_.back().get_endpoint());
+  }
+
+  void add_order_refusing_server(ErrorCode code) {
+    add_session_server(
+        [code](const auto& body) { return contains_order(body.actions) ? std::optional{code} : std::nullopt; });
+  }
+
+  // Submits `requests` in one session, and returns their statuses.
+  std::vector<FinalStatus> run_session(const std::vector<std::vector<exchange::Action>>& requests) {
+    EXPECT_TRUE(verifier_.verify_finality(make_commit({1'000}, read_unix_time_ms()).finality));
+    std::vector<FinalStatus> statuses(requests.size());
+    const auto record_status = [&](const Submission& submission, const Outcome& outcome) {
+      statuses[submission.tag] = outcome.status;
+    };
+    const crypto::Ed25519Signer signer = make_signer(9);
+    SessionSigner session{verifier_.get_chain(), signer};
+    Client client{verifier_, options_, {.on_outcome = record_status}};
+    EXPECT_TRUE(client.connect_endpoints());
+    for (std::size_t index = 0; index < requests.size(); ++index) {
+      Submission submission = session.sign_submission(requests[index], 50s);
+      submission.tag = index;
+      client.submit_request(std::move(submission));
+    }
+    while (client.get_open_request_count() > 0) client.get_io_context().run_one();
+    return statuses;
+  }
+
+  std::vector<exchange::Action> get_executed_actions() {
+    const std::scoped_lock lock{mutex_};
+    return executed_actions_;
   }
 
   // Submits `requests` on one route, and returns the first outcome.
@@ -96,6 +134,9 @@ class ClientTest : public testing::Test {
   ClientOptions options_{.response_timeout = 1h, .min_resend_timeout = 1h, .resend_timeout = 1h};
   Duration submission_interval_{};
   std::optional<Outcome> outcome_;
+  std::mutex mutex_;  // Guards the next two.
+  std::uint64_t current_number_ = 0;
+  std::vector<exchange::Action> executed_actions_;
   std::deque<ScriptedServer> servers_;
   std::vector<std::string> wrong_answers_;
 };
@@ -193,12 +234,48 @@ TEST_P(FailoverTest, MovesRouteTogetherAndInOrder) {
 INSTANTIATE_TEST_SUITE_P(PausedKilledAndCensoring, FailoverTest,
                          testing::Values(Reply{.stops_reading = true}, Reply{.closes_connection = true}, Reply{}));
 
-TEST_F(ClientTest, DoesNotResendRefusedOrderBehindAcceptedCancelAll) {
+TEST_F(ClientTest, RefusedOrderDoesNotExecuteBehindAcceptedCancelAll) {
   options_.retry_policy = RetryPolicy::all;
-  const EncodedRequest cancel_all = make_request(1h, exchange::CancelAll{});
-  add_server({make_refusal(ErrorCode::overloaded), make_reply(AcceptedFrame{{cancel_all.id}})});
-  add_server({make_reply(make_commit())});
-  EXPECT_EQ(run_requests({request_, cancel_all}), FinalStatus::refused);
+  add_order_refusing_server(ErrorCode::overloaded);
+  add_session_server([](const auto&) { return std::nullopt; });
+  EXPECT_THAT(run_session({{exchange::PlaceOrder{}}, {exchange::CancelAll{}}}),
+              ElementsAre(FinalStatus::refused, FinalStatus::committed));
+  EXPECT_THAT(get_executed_actions(), ElementsAre(exchange::CancelAll{}));
+}
+
+TEST_F(ClientTest, NoOpProvesTheRefusalOfTheOnlyEndpoint) {
+  add_order_refusing_server(ErrorCode::rate_limited);
+  EXPECT_THAT(run_session({{exchange::PlaceOrder{}}}), ElementsAre(FinalStatus::refused));
+  EXPECT_THAT(get_executed_actions(), testing::IsEmpty());
+}
+
+TEST_F(ClientTest, OrderIsUnknownIfTheOnlyEndpointRefusesItsNoOpToo) {
+  add_session_server([](const auto&) { return ErrorCode::malformed; });
+  EXPECT_THAT(run_session({{exchange::PlaceOrder{}}}), ElementsAre(FinalStatus::unknown));
+}
+
+TEST_F(ClientTest, CancelOfARefusedRequoteTakesEffectBeforeItsSuccessors) {
+  add_order_refusing_server(ErrorCode::overloaded);
+  const exchange::Action cancel = exchange::CancelOrder{{1}};
+  EXPECT_THAT(run_session({{cancel, exchange::PlaceOrder{}}, {exchange::CancelOrder{{2}}}, {exchange::Withdraw{1}}}),
+              ElementsAre(FinalStatus::refused, FinalStatus::committed, FinalStatus::committed));
+  EXPECT_THAT(get_executed_actions(), ElementsAre(cancel, exchange::CancelOrder{{2}}, exchange::Withdraw{1}));
+}
+
+// Only a third of the endpoints can be demoted, and resend_timeout is an hour.
+TEST_F(ClientTest, SessionLeavesEachEndpointAfterTheMeasuredTimeout) {
+  options_.min_resend_timeout = 100ms;
+  for (int index = 0; index < 2; ++index) add_server({{}});
+  add_session_server([](const auto&) { return std::nullopt; });
+  EXPECT_THAT(run_session({{exchange::PlaceOrder{}}, {exchange::Withdraw{1}}}), testing::Each(FinalStatus::committed));
+}
+
+TEST_F(ClientTest, SuccessorOfADroppedCancelIsSignedAgain) {
+  options_.retry_policy = RetryPolicy::none;
+  options_.max_faulty_endpoints = 0;
+  add_order_refusing_server(ErrorCode::overloaded);
+  EXPECT_THAT(run_session({{exchange::CancelOrder{{1}}, exchange::PlaceOrder{}}, {exchange::CancelOrder{{2}}}}),
+              ElementsAre(FinalStatus::refused, FinalStatus::committed));
 }
 
 TEST_F(ClientTest, ResendsRefusedOrderBehindIndependentOrder) {
@@ -218,7 +295,7 @@ TEST_F(ClientTest, SendsTemporarilyRefusedOrderToOneEndpointAtATime) {
   ASSERT_TRUE(client.connect_endpoints());
   client.submit_request({request_});
   while (client.get_open_request_count() > 0) client.get_io_context().run_one();
-  EXPECT_EQ(client.get_counters().resend_count, 2U) << "a concurrent copy could execute after a later cancel-all";
+  EXPECT_EQ(client.get_counters().resend_count, 2U) << "each accepted copy costs its validator";
 }
 
 TEST_F(ClientTest, BelievesNoClaimOfOneValidator) {
@@ -233,14 +310,20 @@ TEST_F(ClientTest, BelievesNoClaimOfOneValidator) {
   }
 }
 
-TEST_F(ClientTest, ReportsConfirmedRefusalBeforeExpiry) {
+TEST_F(ClientTest, ReportsConfirmedInvalidityBeforeExpiry) {
   options_.max_faulty_endpoints = 4;
-  for (const Reply& refusal : {make_refusal(ErrorCode::expiry_too_late), make_refusal(ErrorCode::unknown_account),
+  for (const Reply& refusal : {make_refusal(ErrorCode::malformed), make_refusal(ErrorCode::too_large),
                                make_reply(RefusedFrame{{RequestId{}}, ErrorCode::invalid_signature})}) {
     options_.endpoints.clear();
     for (int index = 0; index < 6; ++index) add_server({refusal});
     EXPECT_EQ(run_request(), FinalStatus::refused);
   }
+}
+
+TEST_F(ClientTest, RequestWithADistantExpiryIsUnknownAtOnce) {
+  for (int index = 0; index < 2; ++index) add_server({make_refusal(ErrorCode::expiry_too_late)});
+  EXPECT_EQ(run_request(), FinalStatus::unknown);
+  EXPECT_EQ(outcome_->refusal_code, ErrorCode::expiry_too_late);
 }
 
 TEST_F(ClientTest, EndpointsOfAnotherChainDoNotRefuseACopyThatWentElsewhere) {
@@ -302,14 +385,21 @@ TEST_F(ClientTest, FailsOverFromRecoveringValidator) {
   EXPECT_EQ(outcome_->first_refusal_code, ErrorCode::recovering);
 }
 
-TEST_F(ClientTest, ReportsRefusalWhenNoValidatorHasQuorum) {
-  add_server({make_refusal(ErrorCode::no_quorum)});
-  add_server({make_refusal(ErrorCode::no_quorum)});
+TEST_F(ClientTest, RefusalNeedsTheReportsOfTheExpiry) {
+  for (int index = 0; index < 2; ++index)
+    add_server({make_refusal(ErrorCode::no_quorum), make_reply(ExpiredFrame{{request_.id}})});
   EXPECT_EQ(run_request(), FinalStatus::refused);
-  EXPECT_EQ(outcome_->retry_after_ms, kRetryAfterMs);
+  EXPECT_THAT(outcome_->retry_after_ms, testing::AllOf(testing::Gt(0), testing::Le(kRetryAfterMs)));
+
+  request_ = make_request(2s);
+  options_.expiry_grace = 0s;
+  options_.endpoints.clear();
+  for (int index = 0; index < 2; ++index) add_server({make_refusal(ErrorCode::no_quorum)});
+  EXPECT_EQ(run_request(), FinalStatus::unknown);
 }
 
 TEST_F(ClientTest, RefusedOrderDoesNotWaitForUnreachableEndpoints) {
+  options_.max_faulty_endpoints = 0;
   add_server({make_refusal(ErrorCode::no_quorum)});
   add_server({{}});
   servers_.pop_back();
@@ -322,7 +412,7 @@ TEST_F(ClientTest, RetriesCancelUnlessDisabled) {
   add_server({refusal, refusal, make_reply(make_commit()), refusal});
   EXPECT_EQ(run_request(), FinalStatus::committed);
   options_.retry_policy = RetryPolicy::none;
-  EXPECT_EQ(run_request(), FinalStatus::refused);
+  EXPECT_EQ(run_request(), FinalStatus::unknown);
 }
 
 TEST_F(ClientTest, CancelWaitsNeitherForRetryDelayNorForCapacity) {
@@ -345,7 +435,7 @@ TEST_F(ClientTest, CancelWaitsNeitherForRetryDelayNorForCapacity) {
 TEST_F(ClientTest, RetriesOrderOnlyIfEnabled) {
   const Reply refusal = make_refusal(ErrorCode::overloaded);
   add_server({refusal, refusal, make_reply(make_commit())});
-  EXPECT_EQ(run_request(), FinalStatus::refused);
+  EXPECT_EQ(run_request(), FinalStatus::unknown);
   options_.retry_policy = RetryPolicy::all;
   EXPECT_EQ(run_request(), FinalStatus::committed);
 }

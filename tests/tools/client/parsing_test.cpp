@@ -25,10 +25,13 @@ TEST(EndpointTest, AcceptsUrlsAndAuthorities) {
   EXPECT_EQ(parse_endpoint("127.0.0.1:1")->get_url(), "http://127.0.0.1:1");
   EXPECT_EQ(parse_endpoint("ws://[::1]:65535")->host, "::1");
   EXPECT_EQ(parse_endpoint("http://proxy/a/furrow/")->get_url(), "http://proxy:80/a/furrow");
+  EXPECT_EQ(parse_endpoint("https://proxy/furrow")->get_url(), "https://proxy:443/furrow");
+  EXPECT_EQ(parse_endpoint("wss://proxy:1")->get_url(), "https://proxy:1");
+  EXPECT_EQ(parse_endpoint("ws://proxy:1")->get_url(), "http://proxy:1");
 }
 
 TEST(EndpointTest, RejectsOtherForms) {
-  for (const char* url : {"", "node", "https://node:1", "node:0", "node:65536", "http://node:1/v1", "http://node:1/a?b",
+  for (const char* url : {"", "node", "ftp://node:1", "node:0", "node:65536", "http://node:1/v1", "http://node:1/a?b",
                           "http://node/a\r\nb"}) {
     EXPECT_FALSE(parse_endpoint(url)) << url;
   }

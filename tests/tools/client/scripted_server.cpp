@@ -49,6 +49,7 @@ asio::awaitable<void> ScriptedServer::serve_connection(tcp::socket socket) {
     auto buffer = asio::dynamic_buffer(message);
     co_await stream.async_read(buffer, use_awaitable);
     const ClientFrame frame = *decode<ClientFrame>(message);
+    if (std::holds_alternative<ConfigureFrame>(frame)) continue;
     const auto* submission = std::get_if<SubmitFrame>(&frame);
     const std::vector<Bytes> requests = submission != nullptr ? submission->requests : std::vector<Bytes>(1);
     for (const Bytes& request : requests) {

@@ -20,7 +20,8 @@ class ReportTest : public testing::Test {
         .tag = static_cast<std::uint64_t>(scheduled_ms)};
     const ExecutionHeader header{.height = {++block_count_}, .time_ms = kStartUnixMs + scheduled_ms};
     recorder_.record_submission(submission, kStartTime + milliseconds{scheduled_ms + kSendLagMs});
-    client::Outcome outcome{status, &header, events, ErrorCode::overloaded};
+    client::Outcome outcome{
+        .status = status, .header = &header, .encoded_events = events, .refusal_code = ErrorCode::overloaded};
     outcome.first_refusal_code = first_refusal_code_;
     recorder_.record_outcome(submission, outcome, kStartTime + milliseconds{scheduled_ms + latency_ms});
   }

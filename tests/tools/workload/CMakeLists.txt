@@ -1,1 +1,1 @@
-furrow_add_test(workload DEPENDS furrow_workload furrow_exchange)
+furrow_add_test(workload DEPENDS furrow_workload furrow_exchange furrow_test_keys)

@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "workload/session_numbers.h"
+
 namespace furrow::workload {
 namespace {
 
@@ -140,6 +142,43 @@ TEST(GeneratorTest, IdleOrdersCompleteTheBookAndAreNeverCancelled) {
     }
   }
   EXPECT_EQ(orders.size(), 18'000);
+}
+
+TEST(GeneratorTest, ClientFlowReplacesOrdersOnTheSideOfAnotherRunsPreload) {
+  WorkloadOptions options = kOptions;
+  options.is_client_flow = true;
+  Population preloaded_population = make_population(options);
+  std::map<exchange::ClientOrderId, exchange::Side> sides;
+  for (const PlannedRequest& request : Generator{preloaded_population, {.seed = 2}}.generate_preload()) {
+    for (const auto& action : request.actions)
+      sides[std::get<PlaceOrder>(action).client_order_id] = std::get<PlaceOrder>(action).side;
+  }
+  Population population = make_population(options);
+  const auto requests = generate_flow(population, {});
+  const auto is_passive_replace = [&](const exchange::Action& action) {
+    const auto* replace = std::get_if<exchange::ReplaceOrder>(&action);
+    return replace != nullptr &&
+           (replace->price.value < 100'000) == (sides.at(replace->client_order_id) == exchange::Side::buy);
+  };
+  const auto is_post_only = [](const PlaceOrder& order) {
+    return order.time_in_force == exchange::TimeInForce::post_only;
+  };
+  EXPECT_NEAR(get_action_share(requests, is_passive_replace), 0.12, 0.01);
+  EXPECT_NEAR(get_action_share(requests, exchange::is_cancel), 0.39, 0.01);
+  EXPECT_NEAR(get_order_share(requests, is_post_only), 0.18, 0.01);
+}
+
+TEST(SessionNumbersTest, NamesTheLatestRecentCancelOfTheAccount) {
+  SessionNumbers numbers{1};
+  const auto get_sequence = [&](AccountIndex account, UnixTimeMs time_ms, const exchange::Action& action) {
+    exchange::RequestBody body{.actions = {action}};
+    numbers.add_sequence(account, time_ms, body);
+    return *exchange::find_sequence(body);
+  };
+  EXPECT_EQ(get_sequence(0, 0, CancelOrder{}), (exchange::Sequence{1, 0}));
+  EXPECT_EQ(get_sequence(1, 0, PlaceOrder{}), (exchange::Sequence{2, 0}));
+  EXPECT_EQ(get_sequence(0, SessionNumbers::kCancelPeriodMs, PlaceOrder{}), (exchange::Sequence{3, 1}));
+  EXPECT_EQ(get_sequence(0, 2 * SessionNumbers::kCancelPeriodMs, PlaceOrder{}), (exchange::Sequence{4, 0}));
 }
 
 TEST(PopulationTest, ShardsPartitionAccountsAndFlow) {

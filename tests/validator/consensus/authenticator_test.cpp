@@ -26,10 +26,10 @@ TEST_F(AuthenticatorTest, VoteCountsOnlyFromItsSigner) {
   EXPECT_FALSE(is_forwarded(4, vote));
 }
 
-TEST_F(AuthenticatorTest, DropsVoteWithMoreThanFDemotionsAndAHandOver) {
-  for (const std::size_t demotion_count : {2U, 3U}) {
+TEST_F(AuthenticatorTest, DropsVoteWithMoreThanFDemotionsAndTwoHandOverEntries) {
+  for (const std::size_t demotion_count : {3U, 4U}) {
     const VoteData data{.height = {6}, .demotions = std::vector<Demotion>(demotion_count)};
-    EXPECT_EQ(is_forwarded(2, Vote{data, network.sign_digest(2, hash_vote(network.chain, data))}), demotion_count == 2);
+    EXPECT_EQ(is_forwarded(2, Vote{data, network.sign_digest(2, hash_vote(network.chain, data))}), demotion_count == 3);
   }
 }
 

@@ -97,7 +97,10 @@ class ConsensusTest : public testing::Test {
   }
   std::size_t count_votes_after_fsync() {
     finish_fsync();
-    return take_sent<Vote>().size();
+    // A vote can go to its leaders and then to all peers.
+    return std::ranges::count_if(take_sent<Vote>(), [&](const auto& sent) {
+      return sent_vote_digests.insert(hash_vote(network.chain, sent.message.data)).second;
+    });
   }
   std::size_t count_timeouts_after(Duration duration) {
     driver.advance_time(duration);
@@ -125,6 +128,7 @@ class ConsensusTest : public testing::Test {
                                          [](const ComponentContext& context) { return make_consensus(context, {}); }};
   std::optional<PeerIndex> successor;  // Of the next proposal.
   std::vector<Demotion> demotions;     // Of the next QCs.
+  std::set<Hash> sent_vote_digests;
   Certificates certificates{make_genesis_certificate(network.chain)};
 };
 

@@ -157,7 +157,7 @@ TEST_F(ConsensusTest, RefusesBatchesAfterTwoTermsWithoutACertificate) {
 
 TEST_F(ConsensusTest, RequiresNoOverdueBatchInABlockThatMustBeEmpty) {
   enter_first_voting_term();
-  driver.deliver_message(RequiredBatches{{{Hash{{1}}}}});
+  driver.deliver_message(RequiredBatches{{Hash{{1}}}});
   open_term(3);
   propose_block(13);
   EXPECT_EQ(count_votes_after_fsync(), 1U);
@@ -198,7 +198,7 @@ TEST_F(ConsensusTest, RefusesABatchThatAnAncestorLists) {
 TEST_F(ConsensusTest, RefusesAndSuspectsALeaderThatOmitsARequiredBatch) {
   enter_first_voting_term();
   const Batch batch{BatchContent{}};
-  driver.deliver_message(RequiredBatches{{{batch.get_digest()}, {Hash{{1}}, Hash{{2}}}}});
+  driver.deliver_message(RequiredBatches{{batch.get_digest()}});
   const Block block = propose_block(9, {make_batch_reference(batch)});
   driver.deliver_message(PayloadReady{{block, {batch}}});
   certify_block(block);
@@ -206,7 +206,7 @@ TEST_F(ConsensusTest, RefusesAndSuspectsALeaderThatOmitsARequiredBatch) {
   EXPECT_EQ(count_votes_after_fsync(), 2U);
 
   driver.deliver_message(BlockExecuted{{.height = {9}, .block_id = block.get_digest()}});
-  driver.deliver_message(RequiredBatches{{{Hash{{1}}, batch.get_digest()}}});
+  driver.deliver_message(RequiredBatches{{batch.get_digest(), Hash{{1}}}});
   propose_block(11);
   EXPECT_EQ(count_votes_after_fsync(), 0U);
   EXPECT_EQ(get_count("consensus_suspicions_total", "omitted_batch"), 1);
@@ -272,10 +272,10 @@ TEST_F(ConsensusTest, SendsTheLastVoteOfATermToTheNextLeaderToo) {
 
 TEST_F(ConsensusTest, VotesForAHandOverToBothLeadersAndKeepsTheTermsTimer) {
   enter_first_voting_term();
+  driver.advance_time(240ms);
   const Block first = propose_block(9);
   ASSERT_EQ(count_votes_after_fsync(), 1U);
   driver.deliver_message(RequestsOverdue{true});
-  driver.advance_time(240ms);
   certify_block(first, ExecutionHeader{});
   successor = list_voters()[0];
   certify_block(propose_block(10));

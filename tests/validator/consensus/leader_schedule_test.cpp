@@ -122,6 +122,18 @@ TEST_F(LeaderScheduleTest, TheNextTermsSuccessorLeadsOnlyOnTheLastBlockButItsTer
   EXPECT_EQ(schedule.compute_demotions({17}, last).back().validator, get_term_leader(3));
 }
 
+TEST_F(LeaderScheduleTest, ALeaderMayTakeTheNextTermDuringARecoveryOrSuspensionAndIsDemotedIfItFails) {
+  const Demotion suspension{kAnySuccessor, {800}};
+  const VoteData parent{{6}, {}, 42, {suspension}};
+  EXPECT_FALSE(schedule.may_hand_over({7}, parent, 8));
+  EXPECT_TRUE(schedule.may_hand_over({7}, parent, 42));
+  EXPECT_FALSE(schedule.may_hand_over({7}, {{6}, {}, 42, {{kAnySuccessor, {2}}}}, 42)) << "one hand-over per term";
+  const VoteData last{{8}, {}, 42, schedule.compute_demotions({7}, parent, 42)};
+  EXPECT_EQ(schedule.get_leader({9}, last), 42);
+  EXPECT_EQ(schedule.compute_demotions({9}, last), std::vector{suspension});
+  EXPECT_EQ(schedule.compute_demotions({13}, last), (std::vector<Demotion>{suspension, {42, {803}}}));
+}
+
 // Even 33 that are adjacent in the permutation.
 TEST_F(LeaderScheduleTest, LeadersThatAlwaysFailNeverComeTwiceInARow) {
   std::set<PeerIndex> faulty;

@@ -56,6 +56,7 @@ class SafetyRulesTest : public testing::TestWithParam<CommitRule> {
       if (id) header = {.block_id = *id};
     }
     const auto vote = rules.sign_vote(*verified, ancestry, header, kNowMs);
+    if (vote) voted_data = vote->data;
     return vote ? std::nullopt : std::optional{vote.error().reason};
   }
   // Votes for a new block and returns its certificate.
@@ -80,6 +81,7 @@ class SafetyRulesTest : public testing::TestWithParam<CommitRule> {
   const Certificates opening = open_term(2, genesis);
   ExecutionHeader committed{.block_id = network.chain.get_id()};
   std::map<Hash, Block> blocks;
+  VoteData voted_data;  // Of the latest vote.
 };
 
 INSTANTIATE_TEST_SUITE_P(Rule, SafetyRulesTest, testing::Values(CommitRule::three_chain, CommitRule::two_chain));
@@ -199,6 +201,36 @@ TEST_P(SafetyRulesTest, VoteReservesTheNextTermAndARestartForfeitsIt) {
   restarted.shorten_abstention({0});
   restarted.adopt_certificates(open_term(term, genesis));
   EXPECT_FALSE(restarted.may_propose());
+}
+
+TEST_P(SafetyRulesTest, ProposesEarlyOnceOnEachOwnVotedBlockAndNeverInTheNextTerm) {
+  const std::uint64_t term = find_own_term();
+  Certificates certificates = open_term(term, genesis);
+  rules.adopt_certificates(certificates);
+  // Even a reservation of later terms allows no early proposal there.
+  rules.reserve_term({term + 1});
+  rules.confirm_reservation(rules.get_record().last_proposed_height);
+  Proposal proposal = *rules.sign_proposal({.time_ms = kNowMs}, {});
+  for (std::uint32_t index = 1; index < network.chain.get_genesis().term_length; ++index) {
+    EXPECT_EQ(rules.find_early_parent(), nullptr);
+    blocks.emplace(proposal.block.get_digest(), proposal.block);
+    ASSERT_EQ(request_vote(proposal), std::nullopt);
+    // The second-to-last block names this validator as the next term's successor.
+    const bool names_successor = rules.get_schedule().is_next_successor_height(proposal.block->height + 1);
+    Proposal early = rules.sign_early_proposal(
+        {.time_ms = kNowMs + index, .successor = names_successor ? std::optional<PeerIndex>{0} : std::nullopt});
+    EXPECT_EQ(rules.find_early_parent(), nullptr);
+    EXPECT_EQ(request_vote(early), uncertified_parent);
+    early.certificates = {network.certify_vote(voted_data)};
+    const PeerIndex next_leader = rules.get_schedule().get_next_term_leader(early.block->height, voted_data);
+    early.hand_over_signatures = {
+        {next_leader, network.sign_digest(next_leader, hash_hand_over(network.chain, {term + 1}, 0))}};
+    proposal = early;
+  }
+  blocks.emplace(proposal.block.get_digest(), proposal.block);
+  ASSERT_EQ(request_vote(proposal), std::nullopt);
+  ASSERT_EQ(rules.get_schedule().get_leader(proposal.block->height + 1, voted_data), 0);
+  EXPECT_EQ(rules.find_early_parent(), nullptr);
 }
 
 TEST_P(SafetyRulesTest, ShorterAbstentionUndoesNoTimeout) {

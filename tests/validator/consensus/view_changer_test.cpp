@@ -5,9 +5,9 @@ namespace {
 
 TEST_F(ConsensusTest, HeightsOfATermShareOneReserve) {
   enter_first_voting_term();
+  EXPECT_EQ(count_suspicions_after(240ms), 0U);
   const Block block = propose_block(9);
   finish_fsync();
-  EXPECT_EQ(count_suspicions_after(240ms), 0U);
   certify_block(block);
   receive_message(leader, certificates);
   EXPECT_EQ(count_suspicions_after(40ms), 0U);
@@ -66,19 +66,104 @@ TEST_P(SilentLeaderTest, IsSuspectedAtOnceUnlessOneOfItsVotesHasArrived) {
 
 INSTANTIATE_TEST_SUITE_P(Votes, SilentLeaderTest, testing::Bool());
 
-TEST_F(ConsensusTest, BroadcastsItsLatestVoteOnlyWhileAValidatorIsDemoted) {
-  enter_first_voting_term();
-  const Block block = propose_block(9);
-  ASSERT_EQ(count_votes_after_fsync(), 1U);
+// The validator has voted at height 9, and no QC follows.
+class LateCertificateTest : public ConsensusTest {
+ protected:
+  LateCertificateTest() {
+    enter_first_voting_term();
+    block = propose_block(9);
+    finish_fsync();
+    vote = take_sent<Vote>().at(0).message;
+  }
+
+  Block block;
+  Vote vote;
+};
+
+TEST_F(LateCertificateTest, BroadcastsItsLatestVoteEverySecond) {
   certify_block(block);
   receive_message(leader, certificates);
-  driver.advance_time(2s);
-  EXPECT_TRUE(take_sent<Vote>().empty());
-  demotions = {{list_voters()[0], {1'000}}};
-  certify_block(Block{BlockContent{{10}}});
-  receive_message(leader, certificates);
-  driver.advance_time(1s);
+  driver.advance_time(3s);
+  const auto votes = take_sent<Vote>();
+  EXPECT_EQ(votes.size(), 3U);
+  EXPECT_EQ(votes.at(0).peers, list_peers());
+}
+
+TEST_F(LateCertificateTest, VotersFormItWithoutTheLeader) {
+  driver.advance_time(50ms);
   EXPECT_EQ(take_sent<Vote>().at(0).peers, list_peers());
+  take_sent<Certificates>();
+  for (const std::size_t index : {0, 1, 2, 3}) receive_message(list_voters()[index], vote);
+  driver.advance_time(50ms);
+  const auto sent = take_sent<Certificates>();
+  ASSERT_EQ(sent.size(), 1U);
+  EXPECT_EQ(sent[0].peers, std::vector{leader});
+  EXPECT_EQ(sent[0].message.highest_qc.data, vote.data);
+}
+
+TEST_F(LateCertificateTest, ResendsItsVoteOnANewLink) {
+  driver.deliver_message(LinkChanged{leader, true});
+  EXPECT_EQ(take_sent<Vote>().at(0).peers, std::vector{leader});
+}
+
+TEST_F(LateCertificateTest, WaitsSecondsForSlowVotersAndSpendsNoReserve) {
+  EXPECT_EQ(count_suspicions_after(4s), 0U);
+  certify_block(block);
+  receive_message(leader, certificates);
+  EXPECT_EQ(count_suspicions_after(240ms), 0U);
+  EXPECT_EQ(count_suspicions_after(20ms), 1U);
+}
+
+TEST_F(LateCertificateTest, LeaderMayOmitNeededVotersOnlyOncePerTermAndSpendsItsReserve) {
+  for (const std::size_t index : {0, 1}) receive_message(list_voters()[index], Suspicion{{9}});
+  EXPECT_EQ(count_suspicions_after(1s), 0U);
+  certify_block(block);
+  propose_block(10);
+  finish_fsync();
+  receive_message(list_voters()[0], Suspicion{{10}});
+  EXPECT_EQ(count_suspicions_after(60ms), 1U);
+}
+
+TEST_F(LateCertificateTest, WaitForSlowVotersIsFinite) { EXPECT_GT(count_suspicions_after(5s), 0U); }
+
+TEST_F(LateCertificateTest, ForwardsTheProposalToPeersThatHaveNotVoted) {
+  for (const std::size_t index : {0, 1, 2}) receive_message(list_voters()[index], vote);
+  driver.advance_time(260ms);
+  std::set<PeerIndex> recipients;
+  for (const auto& sent : take_sent<Proposal>()) recipients.insert(sent.peers.begin(), sent.peers.end());
+  EXPECT_EQ(recipients, (std::set{leader, list_voters()[3], list_voters()[4]}));
+}
+
+TEST_F(LateCertificateTest, SuspectsOnTimeIfMoreThanFPeersDo) {
+  for (const std::size_t index : {0, 1, 2}) receive_message(list_voters()[index], Suspicion{{9}});
+  EXPECT_EQ(count_suspicions_after(260ms), 1U);
+}
+
+TEST_F(LateCertificateTest, SuspectsOnTimeIfOnePeerRefusesTheBlock) {
+  receive_message(list_voters()[0], Suspicion{{9}, true});
+  EXPECT_EQ(count_suspicions_after(240ms), 0U);
+  EXPECT_EQ(count_suspicions_after(20ms), 1U);
+}
+
+TEST_F(LateCertificateTest, SuspectsOnTimeIfOnePeerVotesForAnotherBlock) {
+  vote.data.block_id = {};
+  receive_message(list_voters()[0], vote);
+  EXPECT_EQ(count_suspicions_after(260ms), 1U);
+}
+
+TEST_F(ConsensusTest, AnnouncesARefusedPayloadAlsoAfterItsFirstSuspicion) {
+  enter_first_voting_term();
+  ASSERT_EQ(count_suspicions_after(260ms), 1U);
+  driver.deliver_message(PayloadRefused{propose_block(9, {{Hash{{1}}, 36}}).get_digest()});
+  EXPECT_EQ(take_sent<Suspicion>().at(0).message, (Suspicion{{9}, true}));
+}
+
+TEST_F(ConsensusTest, DistantMinorityDoesNotLengthenTheWaitForAnotherLeadersProposal) {
+  enter_first_voting_term();
+  std::vector<Duration> round_trips(7, 1ms);
+  for (const std::size_t index : {0, 1}) round_trips[list_voters()[index]] = 250ms;
+  driver.deliver_message(RoundTripsMeasured{round_trips});
+  EXPECT_EQ(count_suspicions_after(260ms), 1U);
 }
 
 TEST_F(ConsensusTest, GrantsNoReserveWhenFewerThanAQuorumCanVote) {

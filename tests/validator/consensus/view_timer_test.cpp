@@ -15,11 +15,11 @@ using namespace std::chrono_literals;
 
 class ViewTimerTest : public testing::Test {
  protected:
-  [[nodiscard]] Duration get_remaining_time() const { return timer.get_expiry_time() - now; }
+  [[nodiscard]] Duration get_remaining_time() const { return timer.get_certificate_deadline() - now; }
 
   void expire_terms(std::size_t count) {
     for (std::size_t index = 0; index < count; ++index) {
-      now = timer.get_expiry_time();
+      now = timer.get_certificate_deadline();
       timer.start_term_after_view_change(now);
     }
   }
@@ -55,7 +55,7 @@ TEST_F(ViewTimerTest, InflatedRoundTripsCountUpToALimit) {
 TEST_F(ViewTimerTest, BoundsTheTermOfALeaderThatIsAlwaysAsLateAsPossible) {
   for (int height = 0; height < 4; ++height) {
     timer.set_work_pending(now);
-    now = timer.get_expiry_time();
+    now = timer.get_certificate_deadline();
     timer.start_next_height(now);
   }
   EXPECT_LE(now - MonotonicTime{}, 400ms);
@@ -73,7 +73,7 @@ TEST_F(ViewTimerTest, TheManualGivesTheLongestTerms) {
     timer.set_parent_transfer_time(parent_transfer_time);
     for (std::uint32_t index = 0; index < network.chain.get_genesis().term_length; ++index) {
       if (has_work) timer.set_work_pending(now);
-      timer.start_next_height(now = timer.get_expiry_time());
+      timer.start_next_height(now = timer.get_delivery_deadline());
     }
     return now.time_since_epoch() / 1ms;
   };
@@ -106,7 +106,7 @@ TEST_F(ViewTimerTest, AllowsForThePauseOfALeaderWhoseRoundsAreShortOfProcessors)
   for (int count = 0; count < 100; ++count) rounds.record_round(80ms);
   EXPECT_EQ(pacer.get_round_time(), 80ms + 51ms);
   timer.set_work_pending(now);
-  EXPECT_GT(timer.get_allowance_end_time() - now, pacer.get_round_time());
+  EXPECT_GT(timer.get_delivery_due_time() - now, pacer.get_round_time());
   rounds.record_round(10ms);
   EXPECT_EQ(pacer.get_due_time() - pacer.get_earliest_time(), 245ms);
   for (int count = 0; count < 100; ++count) rounds.record_round(80ms, 16'000);

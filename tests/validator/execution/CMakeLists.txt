@@ -1,2 +1,2 @@
-furrow_add_library(execution_harness DEPENDS furrow_execution furrow_workload)
+furrow_add_library(execution_harness DEPENDS furrow_execution furrow_workload furrow_test_keys)
 furrow_add_test(execution DEPENDS furrow_execution_harness)

@@ -5,6 +5,7 @@
 #include "protocol/block.h"
 #include "protocol/execution_header.h"
 #include "protocol/request.h"
+#include "test_keys/test_keys.h"
 
 namespace furrow::exchange {
 
@@ -70,9 +71,7 @@ class BlockGenerator {
   static constexpr std::uint64_t kBridgeNumber = 10'000;
   static constexpr std::uint32_t kLifetimeMs = 5'000;
 
-  static PublicKey make_key(std::uint64_t number) {
-    return {{static_cast<std::uint8_t>(number), static_cast<std::uint8_t>(number >> 8U), 1}};
-  }
+  static PublicKey make_key(std::uint64_t number) { return make_test_key(number); }
 
   Genesis draw_genesis() {
     Genesis genesis{.max_request_lifetime_ms = kLifetimeMs};
@@ -171,6 +170,9 @@ class BlockGenerator {
     if (draw_chance(10)) body.owner = std::exchange(body.signer, make_key(draw_below(3)));
     for (std::uint64_t count = draw_below(300) == 0 ? 256 + draw_below(2) : draw_below(6); count > 0; --count)
       body.actions.push_back(draw_action());
+    // The numbers ascend with the time, but not within 100 ms.
+    if (draw_chance(40))
+      body.actions.emplace_back(Sequence{time_ms_ + draw_below(100), draw_chance(20) ? time_ms_ - 200 : 0});
     return body;
   }
 
@@ -178,7 +180,7 @@ class BlockGenerator {
   Bytes draw_entry(RequestBody body) {
     if (entries_.size() > 100 && draw_chance(5)) return entries_[entries_.size() - 1 - draw_below(100)];
     body.expiry_ms = draw_time();
-    body.nonce = entries_.size();
+    body.nonce = find_sequence(body) != nullptr ? draw_below(2) : entries_.size();
     Bytes& entry = entries_.emplace_back(encode(body, draw_chance(1) ? Signature{} : Signature{{1}}));
     if (draw_chance(1)) entry.pop_back();
     return entry;

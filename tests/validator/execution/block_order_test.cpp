@@ -46,6 +46,14 @@ class BlockOrderTest : public ExecutionFixture {
     return factory_.make_request(factory_.get_chain().get_genesis().exchange.oracle_keys[0],
                                  {exchange::UpdateOraclePrices{get_next_time(), {{{0}, price}}}}, get_next_time());
   }
+  EncodedRequest make_session_request(workload::AccountIndex account, exchange::Sequence sequence,
+                                      std::vector<Action> actions = {}, std::uint64_t nonce = 0) {
+    actions.emplace_back(sequence);
+    const UnixTimeMs expiry_ms = get_next_time() + 5'000;
+    Bytes bytes = encode(
+        SignedRequest{{BlockFactory::get_account_key(account), {}, nonce, expiry_ms, std::move(actions)}, {{1}}});
+    return {make_request_id(compute_request_digest(factory_.get_chain().get_id(), bytes), expiry_ms), std::move(bytes)};
+  }
   // A taker order that `signer` signs for the maker's account.
   EncodedRequest make_delegated_taker(const PublicKey& signer) {
     return factory_.make_request(signer, {make_order(exchange::Side::buy, TimeInForce::immediate_or_cancel)},
@@ -132,6 +140,54 @@ TEST_F(BlockOrderTest, TradeKeyAndOwnerKeepTheirOrderAlsoInTheBlockThatAddsTheKe
   EXPECT_THAT(commit_requests(requests), ElementsAre(requests[0].id, requests[1].id, requests[2].id));
   requests = {make_delegated_taker(trade_key), make_cancel(kMaker)};
   EXPECT_THAT(commit_requests(requests), ElementsAre(requests[0].id, requests[1].id));
+}
+
+TEST_F(BlockOrderTest, SortsEachSessionWithinTheIndexesThatItOccupies) {
+  const std::vector requests{make_session_request(kMaker, {3, 2}),
+                             make_session_request(kTaker, {2}),
+                             make_session_request(kMaker, {1}),
+                             make_session_request(kMaker, {9}, {}, 1),
+                             make_cancel(kMaker),
+                             make_session_request(kTaker, {1}),
+                             make_session_request(kMaker, {2, 1})};
+  EXPECT_THAT(commit_requests(requests), ElementsAre(requests[2].id, requests[5].id, requests[6].id, requests[3].id,
+                                                     requests[4].id, requests[1].id, requests[0].id));
+}
+
+TEST_F(BlockOrderTest, OnlyTheFirstListedVersionOfANumberExecutes) {
+  const std::vector requests{make_session_request(kMaker, {2}), make_session_request(kMaker, {1}),
+                             make_session_request(kMaker, {1}, {exchange::CancelAll{}})};
+  EXPECT_THAT(commit_requests(requests), ElementsAre(requests[1].id, requests[0].id));
+}
+
+TEST_F(BlockOrderTest, CancelThatIsListedBeforeItsOrderLeavesItOpenInNoBlock) {
+  std::uint64_t number = 0;
+  for (const bool is_same_block : {true, false}) {
+    const EncodedRequest order =
+        make_session_request(kMaker, {++number}, {make_order(exchange::Side::sell, TimeInForce::good_till_cancel)});
+    std::vector requests{make_session_request(kMaker, {++number}, {exchange::CancelOrder{kQuoteId}})};
+    if (is_same_block) requests.push_back(order);
+    EXPECT_EQ(commit_requests(requests).size(), requests.size());
+    commit_requests({order});
+    EXPECT_EQ(validator_.get_state()->get_exchange().get_totals().resting_order_count, 0);
+  }
+}
+
+TEST_F(BlockOrderTest, SequenceChangesNoPhase) {
+  const std::vector requests{
+      make_taker(kTaker), make_session_request(kMaker, {1}, {make_order(exchange::Side::sell, TimeInForce::post_only)}),
+      make_session_request(1, {1}),
+      make_session_request(2, {1}, {exchange::kMaxActionsPerRequest, exchange::CancelAll{}})};
+  EXPECT_THAT(commit_requests(requests), ElementsAre(requests[2].id, requests[3].id, requests[1].id, requests[0].id));
+  EXPECT_EQ(count_request_actions(requests[3].bytes), exchange::kMaxActionsPerRequest + 1);
+}
+
+TEST_F(BlockOrderTest, SupersededRequestDelaysNoCancel) {
+  commit_requests({make_session_request(kMaker, {2})});
+  const EncodedRequest superseded = make_session_request(kMaker, {1}, {exchange::PlaceOrder{}});
+  const std::vector requests{make_taker(kTaker), superseded, make_session_request(kMaker, {3}, {exchange::CancelAll{}}),
+                             make_cancel(1), superseded};
+  EXPECT_THAT(commit_requests(requests), ElementsAre(requests[2].id, requests[3].id, requests[0].id));
 }
 
 }  // namespace

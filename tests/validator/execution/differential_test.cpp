@@ -141,7 +141,7 @@ TEST(DifferentialTest, ThreadsForksAndRestoresGiveEqualHeaders) {
   for (std::uint64_t seed = 0; seed < seed_count && !HasFailure(); ++seed)
     DifferentialRun{seed, counts}.run_blocks(120);
   for (const std::string_view name :
-       {Fill::kName, AccountLiquidated::kName, FundingApplied::kName, OrderCancelled::kName})
+       {Fill::kName, AccountLiquidated::kName, FundingApplied::kName, OrderCancelled::kName, SessionAdvanced::kName})
     EXPECT_GT(counts[name], 0) << name;
   EXPECT_GT(counts["parallel_blocks"], 0);
   for (const auto& [name, count] : counts) RecordProperty(std::string{name}, fmt::to_string(count));

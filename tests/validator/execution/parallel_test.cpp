@@ -121,6 +121,30 @@ TEST_P(ParallelTest, ThreadPoolGivesTheHeadersOfOneThread) {
   expect_equal_results(std::make_shared<ThreadPool>(GetParam(), "test"), 8 * GetParam());
 }
 
+TEST_P(ParallelTest, CommitsAndShutdownInterruptABlockWhoseStagesAreRunning) {
+  Harness peer = make_peer({.actions_per_step = 64,
+                            .actions_per_window = 4,
+                            .min_parallel_action_count = 0,
+                            .min_parallel_actions_per_s = 0,
+                            .executor_runner = std::make_shared<ThreadPool>(GetParam(), "test")});
+  peer.process_message(get_history());
+  ExecutionHeader parent_header = validator_.get_state()->get_header();
+  const auto begin_block = [&](const FullBlock& block) {
+    peer.deliver_message(ExecuteBlock{block});
+    for (int step = 0; step < 6; ++step) ASSERT_TRUE(peer.run_step());
+  };
+  for (int round = 0; round < 4; ++round) {
+    const FullBlock block = factory_.generate_flow_block(tip_, 1'000);
+    const ExecutionHeader expected_header = commit_child(block);
+    begin_block(block);
+    peer.deliver_message(CommitBlock{make_certificate(parent_header)});
+    ASSERT_EQ(peer.get_state()->get_header(), parent_header);
+    ASSERT_EQ(peer.execute_block(block), expected_header);
+    parent_header = expected_header;
+  }
+  begin_block(factory_.generate_flow_block(tip_, 1'000));
+}
+
 using TaskOrderTest = ParallelTest;
 
 TEST_P(TaskOrderTest, AnyTaskOrderGivesTheHeadersOfOneThread) {

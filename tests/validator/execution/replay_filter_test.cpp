@@ -8,6 +8,7 @@
 #include "crypto/sha256.h"
 #include "exchange/resource_amounts.h"
 #include "execution/block_executor.h"
+#include "test_keys/test_keys.h"
 
 namespace furrow::execution {
 namespace {
@@ -107,11 +108,8 @@ TEST(ReplayFilterTest, OldFinderIsUnaffectedWhenExpiredIndexesAreRecycled) {
 TEST(ReplayFilterTest, AccountsWithLongLifetimesSpendTheirAllowanceBeforeTheLogReachesItsReserve) {
   constexpr std::size_t kRequestsPerBlock = 100;
   constexpr std::uint64_t kAccountCount = 10;  // Their allowance of 21,260 actions is twice the log's capacity.
-  const auto make_key = [](std::uint64_t number) {
-    return std::bit_cast<PublicKey>(crypto::compute_sha256(encode(number)));
-  };
   Genesis genesis;
-  genesis.exchange = exchange::make_default_config(1, make_key(kAccountCount), {});
+  genesis.exchange = exchange::make_default_config(1, make_test_key(kAccountCount), {});
   genesis.exchange.allows_deposit_without_id = true;
   state::Store store;
   ReplayFilter filter{store, genesis.max_request_lifetime_ms, 1, 1'000};
@@ -133,7 +131,7 @@ TEST(ReplayFilterTest, AccountsWithLongLifetimesSpendTheirAllowanceBeforeTheLogR
     store.open_layer();
     executor.begin_block(block);
     ASSERT_EQ(filter.find_last_admitted_phase(kRequestsPerBlock), Phase::taking) << "height=" << height;
-    const PublicKey owner = make_key(height % kAccountCount);
+    const PublicKey owner = make_test_key(height % kAccountCount);
     if (height <= kAccountCount) {
       execute_request(genesis.exchange.bridge_key,
                       exchange::Deposit{owner, exchange::convert_micros(genesis.exchange, 100'000'000)});

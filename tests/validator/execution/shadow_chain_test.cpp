@@ -195,6 +195,18 @@ TEST_F(ShadowChainTest, AppliesCertifiedBlocksWithoutSignatureChecksOverAConflic
   EXPECT_EQ(peer.get_state()->get_header(), validator_.get_state()->get_header());
 }
 
+TEST_F(ShadowChainTest, CatchUpCommitsARunOnlyIfItsLastStateHashMatches) {
+  commit_flow(39);
+  ApplyCommittedBlocks history = get_history();
+  history.blocks.back().header.state_hash = {};
+  history.certificate = make_certificate(history.blocks.back().header);
+  Harness peer = make_peer();
+  peer.process_message(history);
+  ASSERT_TRUE(peer.stop_error);
+  EXPECT_THAT(peer.stop_error->message, testing::HasSubstr("at height 40 differs"));
+  EXPECT_EQ((list_heights<SyncInput, BlockCommitted>(peer).back()), 32);
+}
+
 TEST_F(ShadowChainTest, PromotesAnExistingShadowStateForACertifiedBlock) {
   Harness peer = make_peer();
   commit_flow(1);

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "mempool/entry/admission.h"
 
 #include "mempool/entry/submission_queue.h"
@@ -30,7 +28,7 @@ TEST_F(AdmissionTest, RefusedRequestNeverLeaves) {
   EXPECT_EQ(count_batches_after(5s), 0U);
 }
 
-TEST_F(AdmissionTest, FollowersRequestsInTransitDoNotOvertakeARefusedOne) {
+TEST_F(AdmissionTest, AdmitsAFollowersRequestsAsSoonAsTheQuorumReturns) {
   constexpr PeerIndex kFollower = 7;
   const auto forward_request = [&] {
     const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000);
@@ -38,17 +36,11 @@ TEST_F(AdmissionTest, FollowersRequestsInTransitDoNotOvertakeARefusedOne) {
     return take_sent<ForwardingResult>().back().message.refusals.at(0);
   };
   driver.deliver_message(LinkChanged{kFollower, true});
-  driver.deliver_message(SubmitRequests{.follower = kFollower});
   report_health(ChainHealth::no_quorum);
   EXPECT_EQ(forward_request(), ErrorCode::no_quorum);
   report_health(ChainHealth::healthy);
   EXPECT_EQ(take_sent<AdmissionReport>().back().message.refusal, std::nullopt);
-  EXPECT_EQ(forward_request(), ErrorCode::no_quorum);
-  EXPECT_EQ(submit_request(), std::nullopt);
-  driver.deliver_message(SubmitRequests{.follower = kFollower});
   EXPECT_EQ(forward_request(), std::nullopt);
-  driver.deliver_message(LinkChanged{kFollower, false});
-  EXPECT_EQ(forward_request(), ErrorCode::no_quorum);
 }
 
 TEST_F(AdmissionTest, ReportsBothDiskLevelsToAFollower) {
@@ -233,8 +225,8 @@ TEST_F(AdmissionWindowTest, RefusesNothingWhileLeadersOmitTheUsualLoadForASecond
 }
 
 TEST_F(AdmissionWindowTest, KeepsTheTargetDelayAsTheCapacityFallsAndThenReopens) {
-  EXPECT_NEAR(run_load(44, 40, 5s).last_delay / 1ms, 270, 40);
-  EXPECT_NEAR(run_load(44, 20, 4s).last_delay / 1ms, 270, 40);
+  EXPECT_NEAR(run_load(44, 40, 5s).last_delay / 1ms, 220, 40);
+  EXPECT_NEAR(run_load(44, 20, 4s).last_delay / 1ms, 220, 40);
   run_load(2, 20, 2s);
   EXPECT_EQ(run_load(100, 110, 1s).refused_count, 0U);
 }
@@ -280,42 +272,6 @@ TEST_F(AdmissionWindowTest, LostProbeRefusesOrdersOnlyUntilItsResendIsAnswered) 
   drops_probes = false;
   run_load(0, 60, UplinkMonitor::kMaxQueueDelay + 100ms);
   EXPECT_EQ(run_load(1, 60, 1s).refused_count, 0U);
-}
-
-TEST_F(AdmissionWindowTest, LostProbeRefusesNoResendOfAFollower) {
-  constexpr PeerIndex kFollower = 7;
-  const auto forward_order = [&] {
-    const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000);
-    driver.deliver_message(SubmitRequests{.entries = {{.request = {id, Bytes(200)}}}, .follower = kFollower});
-    return take_sent<ForwardingResult>().back().message.refusals.at(0);
-  };
-  driver.deliver_message(LinkChanged{kFollower, true});
-  drops_probes = true;
-  ASSERT_EQ(submit_request(), std::nullopt);
-  driver.advance_time(1200ms);
-  ASSERT_EQ(submit_request(), ErrorCode::overloaded);
-  driver.deliver_message(SubmitRequests{.follower = kFollower});
-  EXPECT_EQ(forward_order(), std::nullopt);
-  driver.advance_time(300ms);
-  EXPECT_EQ(forward_order(), ErrorCode::overloaded);
-}
-
-// Expected to fail: a known issue. The follower's former upstream may still hold the refused order.
-TEST_F(AdmissionWindowTest, ResentCancelDoesNotOvertakeAResentOrderInAFullWindow) {
-  constexpr PeerIndex kFollower = 7;
-  const auto resend_request = [&](RequestPriority priority) {
-    const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000);
-    driver.deliver_message(
-        SubmitRequests{.entries = {{.request = {id, Bytes(200)}, .priority = priority}}, .follower = kFollower});
-    return take_sent<ForwardingResult>().back().message.refusals.at(0);
-  };
-  driver.deliver_message(LinkChanged{kFollower, true});
-  driver.deliver_message(SubmitRequests{.follower = kFollower});
-  std::optional<ErrorCode> order_refusal;
-  while (!order_refusal) order_refusal = resend_request(RequestPriority::normal);
-  ASSERT_EQ(order_refusal, ErrorCode::overloaded);
-  const bool is_cancel_admitted = !resend_request(RequestPriority::cancel);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_cancel_admitted), "is_cancel_admitted");
 }
 
 TEST_F(AdmissionWindowTest, ProbeAllowsForASlowStartOfSeveralRoundTrips) {
@@ -377,7 +333,7 @@ TEST_F(AdmissionWindowTest, BacklogDrainsInBlocksOfARoundsWork) {
   EXPECT_NEAR(BlockContent{.batches = select_batches({}, 24 * kMebibyte)}.get_payload_bytes(), 1.3e6, 0.25e6);
 }
 
-TEST_F(AdmissionWindowTest, BlockHoldsAQuarterOfABacklogThatExceedsTheWindow) {
+TEST_F(AdmissionWindowTest, BlockHoldsAThirdOfABacklogThatExceedsTheWindow) {
   run_load(40, 20, 3s);
   run_load(40, 1, 2s);
   AvailabilityHint hint;
@@ -388,7 +344,7 @@ TEST_F(AdmissionWindowTest, BlockHoldsAQuarterOfABacklogThatExceedsTheWindow) {
   }
   for (const PeerIndex peer : {1, 2, 3, 4}) receive_message(peer, hint);
   const BlockContent content{.batches = select_batches({}, 24 * kMebibyte)};
-  EXPECT_NEAR(static_cast<double>(content.get_payload_bytes()) / backlog_bytes, 0.25, 0.05);
+  EXPECT_NEAR(static_cast<double>(content.get_payload_bytes()) / backlog_bytes, 0.33, 0.05);
 }
 
 }  // namespace

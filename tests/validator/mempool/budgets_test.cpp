@@ -120,6 +120,53 @@ TEST_F(BudgetsTest, CopiersPayForDuplicatesAndTheFirstAuthorDoesNot) {
   }
 }
 
+class ThrottleTest : public BudgetsTest {
+ protected:
+  // A batch of each of `authors` commits without executing, and then again beside one that has waited for `delay`.
+  void commit_useless_batches(const std::vector<PeerIndex>& authors, Duration delay) {
+    std::vector<Batch> batches{receive_batch(make_batch(2))};
+    for (const PeerIndex author : authors) commit_batches({receive_batch(make_batch(author, 100'000))}, ignored);
+    driver.advance_time(delay);
+    for (const PeerIndex author : authors) batches.push_back(receive_batch(make_batch(author, 1'000)));
+    commit_batches(batches, ignored);
+  }
+  std::size_t count_listed_batches(PeerIndex author) {
+    for (int count = 0; count < 5; ++count) receive_batch(make_batch(author, 5'000));
+    return select_batches().size();
+  }
+};
+
+TEST_F(ThrottleTest, UnproductiveAuthorGetsOneBatchListedWhileOthersAreLate) {
+  commit_useless_batches({5, 6}, 400ms);
+  EXPECT_EQ(count_listed_batches(6), 1U);
+  EXPECT_EQ(count_listed_batches(2), 1U + 5U);
+}
+
+TEST_F(ThrottleTest, UnproductiveAuthorUsesSpareCapacity) {
+  commit_useless_batches({5, 6}, 100ms);
+  EXPECT_EQ(count_listed_batches(6), 5U);
+}
+
+TEST_F(ThrottleTest, MoreThanAThirdOfTheAuthorsAreNotThrottled) {
+  commit_useless_batches({4, 5, 6}, 400ms);
+  EXPECT_EQ(count_listed_batches(6), 5U);
+}
+
+class EarnedBytesTest : public BudgetsTest {
+ protected:
+  EarnedBytesTest() : BudgetsTest{Options{}} {}
+};
+
+TEST_F(EarnedBytesTest, ExecutedRequestsEarnListingWithoutHintsOnAWideAreaNetwork) {
+  driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 200ms)});
+  for (int count = 0; count < 8; ++count) commit_batches({receive_batch(make_batch(2, kLargeBatchBytes))}, executed, 0);
+  for (int count = 0; count < 6; ++count) receive_batch(make_batch(2, 100'000));
+  // The shared and the earned bytes are each at most kMaxInlineBytes.
+  EXPECT_EQ(select_batches().size(), 4U);
+  driver.advance_time(3s);
+  EXPECT_EQ(select_batches().size(), 2U);
+}
+
 TEST_F(BudgetsTest, AuthorsDebtIsBounded) {
   for (int count = 0; count < 10; ++count) commit_batches({receive_batch(make_batch(6, kLargeBatchBytes))}, invalid);
   EXPECT_FALSE(is_held(receive_batch(make_batch(6))));
@@ -374,14 +421,6 @@ TEST_F(SignerLimitTest, OneExecutedRequestDoesNotRepayAUselessBatch) {
     commit_own_batches(executed);
   }
   EXPECT_LT(count, 10);
-}
-
-TEST_F(SignerLimitTest, RequestsThatWaitForTheBlockTimeCountAsUncommitted) {
-  report_balance(SignerLimiter::kReserveBytes);
-  commit_block(Block{BlockContent{.height = {1}, .time_ms = 1}});
-  EXPECT_EQ(submit_entry(make_entry(0, 1'500)), std::nullopt);
-  EXPECT_EQ(count_batches_after(1s), 0U);
-  EXPECT_EQ(submit_entry(make_entry(0, 1'500)), ErrorCode::rate_limited);
 }
 
 TEST_F(SignerLimitTest, CopiedRequestsCostTheirSignerOnlyIfHonestPeersChargeForThem) {

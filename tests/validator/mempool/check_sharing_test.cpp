@@ -80,10 +80,26 @@ TEST_F(CheckSharingTest, BlockShortensTheWaitForClaims) {
   EXPECT_EQ(take_modes(), (std::vector{Mode::defer, Mode::defer, Mode::check, Mode::check}));
 }
 
+TEST_F(CheckSharingTest, AsksANewLinkForClaimsAtOnce) {
+  report_heavy_load();
+  take_sent<ClaimRequest>();
+  driver.deliver_message(LinkChanged{3, true});
+  EXPECT_EQ(take_sent<ClaimRequest>().at(0).peers, std::vector<PeerIndex>{3});
+}
+
+TEST_F(CheckSharingTest, FirstRequestForClaimsGetsThoseOfRecentChecks) {
+  driver.deliver_message(BatchesChecked{.valid_digests = {Hash{{1}}}});
+  for (int count = 0; count < 2; ++count) receive_message(3, ClaimRequest{});
+  const auto claims = take_sent<ValidityClaim>();
+  ASSERT_EQ(claims.size(), 1U);
+  EXPECT_EQ(claims[0].message.digests, std::vector{Hash{{1}}});
+}
+
 TEST_F(CheckSharingTest, WaitsLongerForClaimsWhileOwnChecksAreSlow) {
   report_heavy_load();
   driver.deliver_message(BatchesChecked{.request_count = 1, .queued_bytes = 20'000});
   driver.advance_time(500ms);
+  for (const PeerIndex peer : {1, 2}) receive_message(peer, ClaimRequest{});
   // Two seconds of work at the resulting rate. The queue's momentary end must not end the wait.
   driver.deliver_message(BatchesChecked{.request_count = 1, .size_bytes = 10'000, .queued_bytes = 30'000});
   receive_batch(make_batch_with_first_checker(1));

@@ -87,6 +87,54 @@ TEST_F(FetchingTest, CertifiedBlockArrivesInAFewRoundTripsFromTheHonestSigners) 
   }
 }
 
+// Validators 90 to 99 are at this validator's site, and the lower indexes among them are nearer.
+class NearbyFetchingTest : public FetchingTest {
+ protected:
+  NearbyFetchingTest() {
+    std::vector<Duration> round_trips(100, 400ms);
+    for (std::size_t peer = 90; peer < 100; ++peer) round_trips[peer] = Duration{10 * peer};
+    driver.deliver_message(RoundTripsMeasured{round_trips});
+  }
+
+  std::multiset<PeerIndex> collect_asked_peers(Duration duration) {
+    driver.advance_time(duration);
+    std::multiset<PeerIndex> peers;
+    for (const auto& sent : take_sent<BatchRequest>()) peers.insert(sent.peers.at(0));
+    return peers;
+  }
+};
+
+TEST_F(NearbyFetchingTest, ANearbyPeerSuppliesAMissingBatchBeforeTheLeaderIsAsked) {
+  const Batch batch = make_batch(2);
+  driver.deliver_message(LinkChanged{90, false});
+  driver.deliver_message(FetchPayload{make_block(5, {batch})});
+  EXPECT_TRUE(collect_asked_peers(4ms).empty());
+  EXPECT_EQ(collect_asked_peers(1ms), (std::multiset<PeerIndex>{91, 92}));
+  receive_message(92, BatchResponse{{batch}});
+  EXPECT_EQ(count_ready_payloads(), 1U);
+  EXPECT_TRUE(collect_asked_peers(1s).empty());
+}
+
+TEST_F(NearbyFetchingTest, SilentNearbyPeersGetFewRequestsAndDoNotDelayTheRequestToTheLeader) {
+  driver.deliver_message(FetchPayload{make_block(5, {make_batch(2)})});
+  EXPECT_EQ(collect_asked_peers(124ms), (std::multiset<PeerIndex>{90, 90, 91, 91, 92, 93, 94, 95}));
+  EXPECT_TRUE(collect_asked_peers(1ms).contains(1));
+  EXPECT_TRUE(collect_asked_peers(400ms).empty());
+}
+
+TEST_F(NearbyFetchingTest, ALeaderCannotMakeNearbyPeersUploadALargeBlock) {
+  driver.deliver_message(FetchPayload{make_block(5, make_batches(3, 100'000))});
+  EXPECT_TRUE(collect_asked_peers(124ms).empty());
+}
+
+TEST_F(NearbyFetchingTest, NoPeerIsNearbyOnALocalNetwork) {
+  std::vector<Duration> round_trips(100, 3ms);
+  round_trips[7] = 100us;
+  driver.deliver_message(RoundTripsMeasured{round_trips});
+  driver.deliver_message(FetchPayload{make_block(5, {make_batch(2)})});
+  EXPECT_TRUE(collect_asked_peers(25ms).empty());
+}
+
 TEST_F(FetchingTest, FetchesOnlyForTheFollowedBranchAndOffTheControlLane) {
   EXPECT_EQ(select_lane(BatchRequest{}), Lane::bulk);
   const Batch batch = make_batch(2);

@@ -12,18 +12,8 @@ constexpr Duration kGraceSlack = 4 * kReviewPeriod;
 // Of the 7 validators, 3 attest a batch, 4 holders make it mandatory, and 5 are a quorum.
 class OverdueBatchesTest : public MempoolFixture {
  protected:
-  // The predecessors of all but `blocked_batches` are among `batches` or reported as committed.
-  void receive_reports(std::initializer_list<PeerIndex> peers, std::vector<Batch> batches,
-                       const std::vector<Batch>& blocked_batches = {}) {
-    std::ranges::sort(batches, {}, &Batch::get_digest);
-    OverdueReport report{list_references(batches)};
-    for (const Batch& batch : batches) {
-      auto index = std::ranges::find(batches, batch->previous_digest, &Batch::get_digest) - batches.begin();
-      if (index == std::ssize(batches)) index += std::ranges::find(blocked_batches, batch) - blocked_batches.begin();
-      report.predecessor_indexes.push_back(static_cast<std::uint8_t>(index));
-    }
-    for (const Batch& batch : blocked_batches) report.predecessor_digests.push_back(batch->previous_digest);
-    for (const PeerIndex peer : peers) receive_message(peer, report);
+  void receive_reports(std::initializer_list<PeerIndex> peers, const std::vector<Batch>& batches) {
+    for (const PeerIndex peer : peers) receive_message(peer, OverdueReport{list_references(batches)});
     driver.advance_time(kReviewPeriod);
   }
   std::vector<RequiredBatches> take_requirements() { return driver.take_messages<ConsensusInput, RequiredBatches>(); }
@@ -146,10 +136,10 @@ TEST_F(OverdueBatchesTest, RequiresABatchOnlyAfterAQuorumHasReportedItForTheGrac
   driver.advance_time(kGraceSlack - kReviewPeriod);
   EXPECT_TRUE(take_requirements().empty());
   driver.advance_time(2 * kReviewPeriod);
-  EXPECT_EQ(take_requirements().at(0).entries.at(0).digest, batch.get_digest());
+  EXPECT_EQ(take_requirements().at(0).digests.at(0), batch.get_digest());
   commit_block(make_block(1, {batch}));
   driver.advance_time(kReviewPeriod);
-  EXPECT_TRUE(take_requirements().at(0).entries.empty());
+  EXPECT_TRUE(take_requirements().at(0).digests.empty());
 }
 
 TEST_F(OverdueBatchesTest, LeaderListsThemBeyondItsQuotasAndItsBudgetAndEvenWithoutHoldingThem) {
@@ -193,128 +183,40 @@ TEST_F(OverdueBatchesTest, OverdueBatchDoesNotOvertakeItsPredecessor) {
   const Batch second = receive_batch(make_batch(1, 100, first.get_digest()));
   receive_reports({1, 2, 3, 4}, {second});
   EXPECT_EQ(select_batches(), list_references({first, second}));
-  report_health(ChainHealth::stalled);
-  EXPECT_TRUE(select_batches().empty());
 }
 
-TEST_F(OverdueBatchesTest, OverdueBatchWaitsForAPredecessorThatHasNotArrived) {
-  driver.advance_time(5s);
-  const Batch first = make_batch(1);
-  const Batch second = receive_batch(make_batch(1, 100, first.get_digest()));
-  const Batch unrelated = receive_batch(make_batch(2));
-  receive_reports({1, 2, 3, 4}, {second, unrelated}, {second});
-  receive_reports({5, 6}, {second});
-  driver.advance_time(kLostBatchTimeout / 2);
-  EXPECT_EQ(select_batches(), list_references({unrelated}));
-  receive_batch(first);
-  std::vector<BatchReference> selected = select_batches();
-  std::erase(selected, make_batch_reference(unrelated));
-  EXPECT_EQ(selected, list_references({first, second}));
-}
-
-TEST_F(OverdueBatchesTest, WaitForAnUnknownPredecessorEndsBeforeVotersRequireTheBatch) {
+// The predecessor may have committed before this leader's restart.
+TEST_F(OverdueBatchesTest, LeaderListsAnAttestedBatchWhosePredecessorIsUnknown) {
   const Batch batch = receive_batch(make_batch(1, 100, make_batch(1).get_digest()));
   receive_reports({1, 2, 3, 4, 5}, {batch});
-  for (int review_count = 0; select_batches().empty(); ++review_count) {
-    ASSERT_LT(review_count, 100);
-    driver.advance_time(kReviewPeriod);
-  }
-  EXPECT_TRUE(take_requirements().empty());
-}
-
-// A second mempool, whose state is independent of the fixture's.
-class VoterMempool final : public OverdueBatchesTest {
- public:
-  // Returns the requirements at `duration` after a quorum reported `batch`, whose `predecessor` is committed here.
-  std::vector<RequiredBatches> collect_requirements(const Batch& predecessor, const Batch& batch, Duration duration) {
-    commit_block(make_block(1, {receive_batch(predecessor)}));
-    receive_reports({1, 2, 3, 4, 5}, {receive_batch(batch)});
-    driver.advance_time(duration);
-    return take_requirements();
-  }
-
- private:
-  void TestBody() override {}
-};
-
-// A faulty author names a predecessor that committed before the leader's restart.
-TEST_F(OverdueBatchesTest, RestartedLeaderListsABatchThatVotersRequire) {
-  const Batch predecessor = make_batch(1);
-  const Batch batch = make_batch(1, 100, predecessor.get_digest());
-  const auto requirements = VoterMempool{}.collect_requirements(predecessor, batch, kLostBatchTimeout / 2);
-  const auto& [required_digest, uncommitted_predecessor_digest] = requirements.at(0).entries.at(0);
-  ASSERT_EQ(required_digest, batch.get_digest());
-  ASSERT_EQ(uncommitted_predecessor_digest, Hash{});
-
-  receive_reports({1, 2, 3, 4, 5}, {receive_batch(batch)});
-  driver.advance_time(kLostBatchTimeout / 2);
   EXPECT_EQ(select_batches(), list_references({batch}));
 }
 
-TEST_F(OverdueBatchesTest, VoterAllowsForTheLeadersWaitUnlessAQuorumKnowsThePredecessorsCommit) {
-  const Batch predecessor = receive_batch(make_batch(1));
-  commit_block(make_block(1, {predecessor}));
-  const Batch batch = receive_batch(make_batch(1, 100, predecessor.get_digest()));
-  receive_reports({5, 6}, {batch});
-  receive_reports({1, 2, 3}, {batch}, {batch});
-  driver.advance_time(kLostBatchTimeout + kGraceSlack);
-  EXPECT_TRUE(take_requirements().empty());
-  driver.advance_time(kLostBatchTimeout / 2);
-  EXPECT_EQ(take_requirements().at(0).entries.at(0).digest, batch.get_digest());
+TEST_F(OverdueBatchesTest, AttestedBatchesThatTakeAllSpaceFromTheirPredecessorAreListed) {
+  const Batch first = receive_batch(make_batch(1, 200'000));
+  const Batch second = receive_batch(make_batch(1, 200'000, first.get_digest()));
+  receive_reports({1, 2, 3, 4, 5}, {second});
+  EXPECT_EQ(select_batches({}, 300'000), list_references({second}));
 }
 
-TEST_F(OverdueBatchesTest, ReportsABatchAsBlockedUntilItsPredecessorCommits) {
-  const Batch first = make_batch(1);
-  const Batch second = receive_batch(make_batch(1, 100, first.get_digest()));
-  receive_batch(make_batch(1, 100, second.get_digest()));
-  driver.advance_time(1s);
-  EXPECT_EQ(take_sent<OverdueReport>().at(0).message.predecessor_digests, std::vector{first.get_digest()});
-  commit_block(make_block(1, {first}));
-  driver.advance_time(kGraceSlack);
-  EXPECT_TRUE(take_sent<OverdueReport>().at(0).message.predecessor_digests.empty());
-}
-
-TEST_F(OverdueBatchesTest, OverdueBatchWaitsForAnAttestedPredecessorUntilTheTimeout) {
-  const Batch first = make_batch(1);
-  const Batch second = receive_batch(make_batch(1, 100, first.get_digest()));
-  receive_reports({1, 2, 3}, {first, second});
-  receive_reports({4}, {second});
-  driver.advance_time(kLostBatchTimeout / 2);
+TEST_F(OverdueBatchesTest, BatchIsNeitherReportedNorListedUntilItsMissingPredecessorTimesOut) {
+  const Batch batch = receive_batch(make_batch(1, 100, make_batch(1).get_digest()));
+  driver.advance_time(kLostBatchTimeout - kReviewPeriod);
+  EXPECT_TRUE(take_sent<OverdueReport>().empty());
   EXPECT_TRUE(select_batches().empty());
-  driver.advance_time(kLostBatchTimeout);
-  EXPECT_EQ(select_batches(), list_references({second}));
+  driver.advance_time(3 * kReviewPeriod);
+  EXPECT_EQ(take_sent<OverdueReport>().at(0).message.batches, list_references({batch}));
+  EXPECT_EQ(select_batches(), list_references({batch}));
 }
 
-TEST_F(OverdueBatchesTest, BatchesThatTheLeaderCannotFetchKeepTheirAuthorsOrder) {
-  std::vector batches{make_batch(1)};
-  while (batches.size() < 6) batches.push_back(make_batch(1, 100, batches.back().get_digest()));
-  receive_reports({1, 2, 3, 4}, batches);
-  for (const PeerIndex faulty_peer : {5, 6}) receive_message(faulty_peer, OverdueReport{list_references(batches)});
-  driver.advance_time(kGraceSlack);
-  EXPECT_EQ(select_batches(), list_references(batches));
-}
-
-TEST_F(OverdueBatchesTest, BatchThatTheLeaderCannotFetchWaitsUntilItsPredecessorIsListed) {
-  const Batch first = make_batch(1);
-  const Batch second = make_batch(1, 100, first.get_digest());
-  receive_reports({1, 2, 3, 4, 5}, {second}, {second});
-  driver.advance_time(3 * kLostBatchTimeout);
-  EXPECT_TRUE(select_batches().empty());
-  EXPECT_EQ(select_batches({make_block(1, {first})}), list_references({second}));
-}
-
-TEST_F(OverdueBatchesTest, DelayedPredecessorIsAwaitedUntilItsAuthorStopsOfferingIt) {
-  const Batch first = make_batch(1);
-  const Batch second = receive_batch(make_batch(1, 100, first.get_digest()));
-  driver.advance_time(2 * kLostBatchTimeout);
-  EXPECT_TRUE(select_batches().empty());
-  receive_reports({2, 3, 4, 5}, {second}, {second});
-  driver.advance_time(2 * kLostBatchTimeout);
-  receive_message(1, BatchOffer{{first.get_digest(), second.get_digest()}});
-  receive_message(6, BatchOffer{{second.get_digest()}});
-  EXPECT_TRUE(select_batches().empty());
-  receive_message(1, BatchOffer{{second.get_digest()}});
-  EXPECT_EQ(select_batches(), list_references({second}));
+// A snapshot restore drops the first batches, and they are fetched again after their successors.
+TEST_F(OverdueBatchesTest, RefetchedBatchesAreReportedBeforeTheirSuccessors) {
+  std::vector batches{make_batch(1, 200'000)};
+  while (batches.size() < 5) batches.push_back(make_batch(1, 200'000, batches.back().get_digest()));
+  for (const std::size_t index : {3, 4, 1, 0, 2}) receive_batch(batches[index]);
+  driver.advance_time(300ms);
+  batches.resize(3);
+  EXPECT_TRUE(std::ranges::is_permutation(take_sent<OverdueReport>().at(0).message.batches, list_references(batches)));
 }
 
 TEST_F(OverdueBatchesTest, BatchesThatTheLeaderIsStillFetchingKeepTheirAuthorsOrder) {

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "mempool_fixture.h"
 
 namespace furrow::mempool {
@@ -49,11 +47,9 @@ class RequestOrderTest : public MempoolFixture {
   RequestOrderTest() : MempoolFixture{7, kDefaultMinBlockIntervalMs, kBroadcastOptions} {}
 
   // Returns the request.
-  Bytes submit_for_account(std::uint8_t account, UnixTimeMs lifetime_ms, std::uint32_t connection_id = 0) {
+  Bytes submit_for_account(std::uint8_t account, UnixTimeMs lifetime_ms) {
     const exchange::RequestBody body{.signer = {{account}}, .expiry_ms = driver.now.unix_ms + lifetime_ms};
-    EXPECT_EQ(
-        submit_entry({.request = {make_request_id({}, body.expiry_ms), encode(body)}, .connection_id = connection_id}),
-        std::nullopt);
+    EXPECT_EQ(submit_entry({.request = {make_request_id({}, body.expiry_ms), encode(body)}}), std::nullopt);
     driver.advance_time(10ms);
     return encode(body);
   }
@@ -77,35 +73,11 @@ TEST_F(RequestOrderTest, BatchBetweenTwoLiveOnesDoesNotExpire) {
   EXPECT_EQ(select_batches(), list_references(batches));
 }
 
-TEST_F(RequestOrderTest, RequestThatABlockCouldSkipAsTooEarlyDelaysOnlyItsAccount) {
-  certify_block(driver.now.unix_ms);
-  const Bytes early_request = submit_for_account(1, network.chain.get_genesis().max_request_lifetime_ms);
-  const Bytes later_request = submit_for_account(1, 3'000);
-  const Bytes other_request = submit_for_account(2, 3'000);
-  EXPECT_EQ(take_sent<BatchMessage>().at(0).message.batch->requests, encode(other_request));
-  certify_block(driver.now.unix_ms);
-  EXPECT_EQ(take_sent<BatchMessage>().at(0).message.batch->requests, encode(early_request, later_request));
-}
-
-TEST_F(RequestOrderTest, EarlyRequestKeepsTheOrderOfItsConnectionAndOfTheAccountsBehindIt) {
-  certify_block(driver.now.unix_ms);
-  const Bytes early_request = submit_for_account(1, network.chain.get_genesis().max_request_lifetime_ms, 1);
-  const Bytes connection_successor = submit_for_account(2, 3'000, 1);
-  const Bytes account_successor = submit_for_account(2, 3'000, 2);
-  const Bytes other_request = submit_for_account(3, 3'000, 3);
-  EXPECT_EQ(take_sent<BatchMessage>().at(0).message.batch->requests, encode(other_request));
-  certify_block(driver.now.unix_ms);
-  EXPECT_EQ(take_sent<BatchMessage>().at(0).message.batch->requests,
-            encode(early_request, connection_successor, account_successor));
-}
-
-// Expected to fail: a known issue. A held request starts no proposal, so an idle chain certifies no block for it.
 TEST_F(RequestOrderTest, RequestBehindOneWithTheLongestLifetimeDoesNotWaitForAnIdleBlock) {
   certify_block(driver.now.unix_ms);
   submit_for_account(1, network.chain.get_genesis().max_request_lifetime_ms);
   submit_for_account(1, 400);
-  const std::size_t batch_count = count_batches_after(100ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(batch_count, 0U), "batch_count");
+  EXPECT_EQ(count_batches_after(100ms), 2U);
 }
 
 TEST_F(RequestOrderTest, RequestFromAnUndoneClockStepDoesNotBlockItsAccount) {

@@ -41,6 +41,20 @@ TEST_F(RetentionTest, AgeLimitRemovesOlderHistoryWhichIsNotBackfilled) {
   }
 }
 
+TEST_F(RetentionTest, PrunedLogSegmentsAreRecycledWithoutCompaction) {
+  options.storage.retention_age_s = 10;
+  options.storage.min_compaction_gain_percent = 100;
+  restart_node();
+  store_commits(chain.commits);
+  const auto image = disk.copy_image();
+  EXPECT_THAT(list_file_names(image, ".archive"), IsEmpty());
+  EXPECT_TRUE(image.contains(kRecycledSegmentFileNames[0]) || image.contains(kRecycledSegmentFileNames[1]));
+  disk.lose_power();
+  restart_node();
+  EXPECT_FALSE(node->get_history()->read_block({40}));
+  EXPECT_TRUE(node->get_history()->read_block({100}));
+}
+
 TEST_F(RetentionTest, HeightsOfADeletedSealedSegmentAreMissingBeforeAnyRead) {
   restart_node();
   store_commits(chain.commits);

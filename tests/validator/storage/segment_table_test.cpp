@@ -6,10 +6,21 @@
 
 #include "simulated_disk/random.h"
 #include "simulated_disk/simulated_disk.h"
+#include "storage/read_retry.h"
 #include "storage/segment_writer.h"
 
 namespace furrow::storage {
 namespace {
+
+TEST(SegmentTableTest, ReadRetryMakesNoProgressOnAnEntryWithoutHeights) {
+  SegmentDescription segment{.id = {Stream::log, 1}, .entries = SegmentEntries{}, .is_damaged = true};
+  segment.entries->add_entries(std::array{IndexEntry{EntryKind::commit, {Height{9}, Height{5}}}});
+  CatalogView view;
+  view.set_segment(segment);
+  sim::SimulatedDisk disk;
+  Catalog catalog{{disk.open_file_system()}, std::move(view)};
+  EXPECT_FALSE(restore_readable_entries(catalog));
+}
 
 TEST(SegmentTableTest, AgreesWithAScanOfAllSegmentsAfterEveryChange) {
   sim::Random random{1};

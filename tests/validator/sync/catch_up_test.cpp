@@ -88,9 +88,14 @@ TEST_F(CatchUpTest, RestartReplaysTheStoredSnapshotAndLogWithoutPeers) {
   options.storage.snapshot_interval_blocks = 2 * chain.list_blocks().size();
   connect_and_catch_up();
   run_for(1s);
+  const auto synced_image = disk.copy_image();
   for (int index = 0; index < 10; ++index) commit_block();
   wait_until([&] { return get_client_height() == chain.get_height(); });
   disk.lose_power();
+  // A power loss can also keep all unsynced results.
+  auto image = disk.copy_image();
+  for (const std::string& name : list_file_names(synced_image, ".results")) image[name] = synced_image.at(name);
+  disk.restore_image(image);
   restart_client();
   // Lost results need the replay whatever peers answer, so only the next start waits for the gap poll.
   EXPECT_EQ(get_client_height(), chain.get_height());

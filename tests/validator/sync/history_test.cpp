@@ -128,7 +128,13 @@ TEST_F(HistoryTest, LostResultsAreRecomputedBeforeASnapshotIsDownloaded) {
   EXPECT_EQ(find_difference({{0}, {15}}), "");
 }
 
-TEST_F(HistoryTest, ReplayIsSkippedOnceTheLostResultsAreDownloaded) {
+// The parameter is the capacity of the client's disk in MiB.
+class DiskCapacityTest : public HistoryTest, public ::testing::WithParamInterface<std::uint64_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Capacities, DiskCapacityTest, ::testing::Values(100'000, 1900, 600));
+
+TEST_P(DiskCapacityTest, ReplayIsSkippedOnceTheLostResultsAreDownloaded) {
+  disk.set_capacity(GetParam() * kMebibyte);
   commit_and_lose_results(40);
   options.sync = {.window_bytes = 1, .snapshot_sync_gap_bytes = 1};
   // The replay stops at its first block, which is damaged here and slow to download.

@@ -1,0 +1,160 @@
+#include "exchange_fixture.h"
+#include "seeded_random.h"
+
+namespace furrow::exchange {
+namespace {
+
+using testing::ElementsAre;
+
+// Account 0 has $100,000 and a trade key. Account 1 is the accomplice.
+class LossBudgetTest : public DefaultRulesTest {
+ protected:
+  static constexpr Amount kAccompliceDollars = 10'000'000;
+  static constexpr UnixTimeMs kHourMs = 3'600'000;
+
+  void start_with_trade_key() {
+    start_with_dollars({100'000, kAccompliceDollars});
+    execute_request(0, {AddTradeKey{make_key(100)}});
+  }
+  std::vector<Event> execute_as_trade_key(const Action& action) {
+    add_request(100, {action});
+    block_.requests.back().owner = make_key(0);
+    return execute_block();
+  }
+  // The trade key trades on `side`. Returns the events of the taker's block.
+  std::vector<Event> trade_with_accomplice(Side side, std::uint32_t price, std::uint64_t lots, bool is_maker = false) {
+    add_request(0, {CancelAll{}});
+    add_request(1, {CancelAll{}});
+    if (is_maker) {
+      execute_as_trade_key(make_order(1, side, price, lots));
+      return execute_request(1, {make_taker(get_opposite_side(side), price, lots)});
+    }
+    execute_request(1, {make_order(1, get_opposite_side(side), price, lots)});
+    return execute_as_trade_key(make_taker(side, price, lots));
+  }
+  [[nodiscard]] Amount get_budget_dollars() const { return get_account(0).trade_key_loss_budget / kDollar; }
+};
+
+TEST_F(LossBudgetTest, FillBeyondTheBudgetStopsATakerAndCancelsAMaker) {
+  start_with_trade_key();
+  EXPECT_EQ(get_budget_dollars(), 10'000);
+  EXPECT_THAT(list_cancel_reasons<RemainderCancelled>(trade_with_accomplice(Side::buy, 110'000, kLots)),
+              ElementsAre(CancelReason::trade_key_loss_limit));
+  EXPECT_THAT(list_cancel_reasons<OrderCancelled>(trade_with_accomplice(Side::buy, 110'000, kLots, true)),
+              ElementsAre(CancelReason::trade_key_loss_limit));
+  EXPECT_EQ(count_filled_lots(trade_with_accomplice(Side::buy, 109'700, kLots)), kLots);
+  EXPECT_EQ(get_budget_dollars(), 0);
+}
+
+TEST_F(LossBudgetTest, BudgetRefillsInADayOrFromAGainUpToTheLimit) {
+  config_.markets[0].maker_fee_ppm = config_.markets[0].taker_fee_ppm = 0;
+  start_with_trade_key();
+  trade_with_accomplice(Side::buy, kMarkPrice, kLots);
+  trade_with_accomplice(Side::sell, 90'000, kLots);
+  for (const Amount expected_dollars : {4'000, 9'000, 9'000}) {
+    block_.time_ms += 12 * kHourMs;
+    execute_block();
+    EXPECT_EQ(get_budget_dollars(), expected_dollars);
+  }
+  trade_with_accomplice(Side::buy, 105'000, kLots);
+  EXPECT_EQ(get_budget_dollars(), 3'300);
+  trade_with_accomplice(Side::sell, 110'000, 2 * kLots);
+  EXPECT_EQ(get_budget_dollars(), 10'500);
+}
+
+TEST_F(LossBudgetTest, PositionStaysClosableWithoutBudget) {
+  start_with_trade_key();
+  execute_trade(0, 1, 2 * kLots);
+  execute_request(0, {SetTradeKeyLossLimit{0}});
+  EXPECT_EQ(count_filled_lots(trade_with_accomplice(Side::buy, kMarkPrice, kLots)), 0);
+  EXPECT_EQ(count_filled_lots(trade_with_accomplice(Side::sell, kMarkPrice, kLots)), kLots);
+  EXPECT_EQ(count_filled_lots(trade_with_accomplice(Side::sell, 95'000, kLots)), 0);
+  EXPECT_EQ(count_filled_lots(execute_request(0, {make_taker(Side::sell, 95'000)})), kLots);
+}
+
+TEST_F(LossBudgetTest, StopLossNearTheMarkPriceNeedsNoBudget) {
+  start_with_trade_key();
+  trade_with_accomplice(Side::buy, 100'900, 8 * kLots);
+  set_oracle_price(97'500);
+  ASSERT_EQ(get_account(0).trade_key_loss_budget, 0);
+  EXPECT_EQ(count_filled_lots(trade_with_accomplice(Side::sell, 97'300, 8 * kLots)), 0);
+  EXPECT_EQ(count_filled_lots(trade_with_accomplice(Side::sell, 97'310, 8 * kLots)), 8 * kLots);
+}
+
+TEST_F(LossBudgetTest, FeesOfRoundTripsStayWithinTheLimit) {
+  start_with_trade_key();
+  // The accomplice's price pays the maker fee.
+  for (int count = 0; count < 100; ++count) {
+    const std::uint64_t lots = count_filled_lots(trade_with_accomplice(Side::buy, kMarkPrice - 10, 5 * kLots, true));
+    if (lots != 0) trade_with_accomplice(Side::sell, kMarkPrice, lots);
+  }
+  EXPECT_THAT(get_account(0).equity / kDollar, testing::AllOf(testing::Ge(90'000), testing::Lt(95'000)));
+}
+
+TEST_F(LossBudgetTest, OnlyTheOwnerKeySetsTheLimit) {
+  start_with_trade_key();
+  EXPECT_THAT(list_rejections(execute_as_trade_key(SetTradeKeyLossLimit{kNoLossLimitPpm})),
+              ElementsAre(RejectReason::unauthorized));
+  EXPECT_THAT(list_rejections(execute_request(
+                  0, {SetTradeKeyLossLimit{kNoLossLimitPpm}, SetTradeKeyLossLimit{kNoLossLimitPpm + 1}})),
+              ElementsAre(RejectReason::invalid_amount));
+  EXPECT_EQ(count_filled_lots(trade_with_accomplice(Side::buy, 110'000, 4 * kLots)), 4 * kLots);
+  EXPECT_EQ(count_filled_lots(trade_with_accomplice(Side::sell, 91'000, 4 * kLots)), 4 * kLots);
+}
+
+TEST_F(LossBudgetTest, OrderCountsForTheKeyThatReplacedItLast) {
+  start_with_trade_key();
+  const ReplaceOrder replacement{{1}, {110'000}, {2 * kLots}};
+  execute_request(0, {make_order(1, Side::buy, 99'000, kLots)});
+  execute_as_trade_key(replacement);
+  EXPECT_EQ(count_filled_lots(execute_request(1, {make_taker(Side::sell, 110'000, 2 * kLots)})), 0);
+  execute_as_trade_key(make_order(1, Side::buy, 110'000, 2 * kLots));
+  execute_request(0, {replacement});
+  EXPECT_EQ(count_filled_lots(execute_request(1, {make_taker(Side::sell, 110'000, 2 * kLots)})), 2 * kLots);
+}
+
+TEST_F(LossBudgetTest, OrderBeyondTheBudgetSetsNoFundingPremium) {
+  start_with_trade_key();
+  execute_as_trade_key(make_order(1, Side::buy, 110'000, 2 * kLots));
+  for (int count = 0; count < 8; ++count) execute_block();
+  EXPECT_EQ(get_market().predicted_funding_rate_ppm, 0);
+  add_request(0, {SetTradeKeyLossLimit{300'000}});
+  for (int count = 0; count < 8; ++count) execute_block();
+  EXPECT_GT(get_market().predicted_funding_rate_ppm, 0);
+}
+
+TEST_F(LossBudgetTest, GainsThatOnlyRefillTheBudgetPassNothingToAnAccomplice) {
+  config_.markets[0].maker_fee_ppm = config_.markets[0].taker_fee_ppm = 0;
+  start_with_trade_key();
+  for (int count = 0; count < 20; ++count) {
+    const Amount limit_dollars = get_account(0).equity / 10 / kDollar;
+    trade_with_accomplice(Side::buy, kMarkPrice - (count == 0 ? 0 : limit_dollars), kLots);
+    trade_with_accomplice(Side::sell, kMarkPrice - get_budget_dollars(), kLots);
+    ASSERT_LE((get_account(1).equity / kDollar) - kAccompliceDollars, 10'002) << "the accomplice's gain";
+  }
+}
+
+// The accomplice also gives gains, which refill the budget and raise the limit.
+TEST_F(LossBudgetTest, NoSeriesOfTradesPassesMoreThanTheLimitToAnAccomplice) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SeededRandom random{seed};
+    config_.markets[0].maker_fee_ppm = config_.markets[0].taker_fee_ppm = seed % 2 == 0 ? 0 : 100;
+    start_with_trade_key();
+    Amount max_gain = 0;
+    for (int count = 0; count < 300; ++count) {
+      const AccountInfo account = get_account(0);
+      const bool is_long = !account.positions.empty() && account.positions[0].size > 0;
+      const auto gift = static_cast<Amount>(random.draw_integer(1, 10'000));
+      const Amount loss = count % 2 == 1 ? -gift : std::min<Amount>(get_budget_dollars() - 11, 10'000);
+      trade_with_accomplice(is_long ? Side::sell : Side::buy, kMarkPrice + (is_long ? -loss : loss), kLots,
+                            random.draw_flag(0.5));
+      max_gain = std::max(max_gain, (get_account(1).equity / kDollar) - kAccompliceDollars);
+    }
+    // 150 s refill $18.
+    EXPECT_LE(max_gain, 10'018) << "seed " << seed;
+    EXPECT_GT(max_gain, 0) << "seed " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace furrow::exchange

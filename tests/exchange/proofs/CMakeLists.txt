@@ -1,0 +1,1 @@
+furrow_add_test(state_proof DEPENDS furrow_proving_exchange)

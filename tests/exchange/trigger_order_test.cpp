@@ -1,0 +1,215 @@
+#include "exchange_fixture.h"
+
+namespace furrow::exchange {
+namespace {
+
+using enum TriggerKind;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr std::uint32_t kTrader = 0;
+constexpr std::uint32_t kMaker = 1;
+
+class TriggerOrderTest : public DefaultRulesTest {
+ protected:
+  void start_with_long_position(Amount dollars = 50'000) {
+    start_with_dollars({dollars, 10'000'000});
+    execute_trade(kTrader, kMaker);
+  }
+  [[nodiscard]] static PlaceTriggerOrder make_close(std::uint64_t id, TriggerKind kind, std::uint32_t trigger_price) {
+    return {{0}, Side::sell, kind, {trigger_price}, {id}};
+  }
+  // Buys kLots at `price`, with the stop-loss 2 at 95,000 and the take-profit 3 at 105,000.
+  [[nodiscard]] static PlaceBracketOrder make_bracket(std::uint32_t price) {
+    return {.price = {price},
+            .quantity = {kLots},
+            .client_order_id = {1},
+            .exits = {{stop_loss, {95'000}, {2}}, {take_profit, {105'000}, {3}}}};
+  }
+  // Moves the price, with a new bid of `lots` at it.
+  std::vector<Event> move_price(std::uint32_t price, std::uint64_t lots = kLots) {
+    add_oracle_prices({price, price, price});
+    block_.maker_requests.push_back(
+        {.signer = make_key(kMaker), .actions = {CancelAll{}, make_order(9, Side::buy, price, lots)}});
+    return execute_block();
+  }
+  [[nodiscard]] std::vector<std::uint64_t> list_exit_lots() const {
+    std::vector<std::uint64_t> lots;
+    for (const TriggerOrderInfo& order : get_account(kTrader).trigger_orders)
+      lots.push_back(order.quantity.value().value);
+    return lots;
+  }
+};
+
+TEST_F(TriggerOrderTest, StopLossClosesThePositionAtItsTriggerPriceAndEndsTheTakeProfit) {
+  start_with_long_position();
+  execute_request(kTrader, {make_close(1, stop_loss, 97'000), make_close(2, take_profit, 110'000)});
+  EXPECT_THAT(select_events<TriggerOrderFired>(move_price(97'001)), IsEmpty());
+  const std::vector<Event> events = move_price(97'000);
+  EXPECT_THAT(select_events<TriggerOrderFired>(events), SizeIs(1));
+  EXPECT_EQ(select_events<OrderPlaced>(events).back().price, Price{96'030});
+  EXPECT_EQ(count_filled_lots(events), kLots);
+  EXPECT_THAT(list_cancel_reasons<TriggerOrderCancelled>(events), ElementsAre(CancelReason::reduce_only));
+  EXPECT_THAT(get_account(kTrader).positions, IsEmpty());
+  EXPECT_THAT(get_account(kTrader).trigger_orders, IsEmpty());
+}
+
+TEST_F(TriggerOrderTest, SurvivesBulkCancelsAndAPauseButNotItsOwnCancel) {
+  start_with_long_position();
+  execute_request(kTrader, {make_close(1, stop_loss, 99'000), make_close(2, stop_loss, 90'000), CancelAll{},
+                            CancelAllInMarket{}, ScheduleCancelAll{block_.time_ms + 1}});
+  move_price(kMarkPrice);
+  exceed_max_oracle_age();
+  ASSERT_EQ(get_market().status, MarketStatus::stale);
+  EXPECT_THAT(
+      list_cancel_reasons<TriggerOrderCancelled>(execute_request(kTrader, {CancelOrder{{1}}, CancelTriggerOrder{{2}}})),
+      ElementsAre(CancelReason::requested));
+  EXPECT_THAT(get_account(kTrader).trigger_orders, SizeIs(1));
+  EXPECT_EQ(count_filled_lots(move_price(98'000)), kLots);
+}
+
+TEST_F(TriggerOrderTest, WaitsWhileItsMarketIsPaused) {
+  start_with_long_position();
+  move_price(kMarkPrice);
+  execute_request(kTrader, {make_close(1, stop_loss, 99'000)});
+  add_oracle_prices({98'000, 98'000, 80'000});
+  EXPECT_THAT(select_events<TriggerOrderFired>(execute_block()), IsEmpty());
+  ASSERT_EQ(get_market().status, MarketStatus::disputed);
+  ASSERT_EQ(get_market().mark_price, Price{98'000});
+  EXPECT_EQ(count_filled_lots(move_price(98'000)), kLots);
+}
+
+TEST_F(TriggerOrderTest, LiquidationPrecedesAStopLossAfterAGap) {
+  start_with_long_position(10'100);
+  execute_request(kTrader, {make_close(1, stop_loss, 99'000)});
+  const std::vector<Event> events = move_price(70'000);
+  EXPECT_THAT(select_events<AccountLiquidated>(events), testing::Not(IsEmpty()));
+  EXPECT_THAT(select_events<TriggerOrderFired>(events), IsEmpty());
+  EXPECT_THAT(get_account(kTrader).trigger_orders, IsEmpty());
+}
+
+TEST_F(TriggerOrderTest, RejectsAnOrderThatWouldFireAtOnceOrReuseAnId) {
+  start_with_long_position();
+  PlaceBracketOrder bracket = make_bracket(94'000);
+  bracket.client_order_id = {7};
+  EXPECT_THAT(list_rejections(execute_request(
+                  kTrader, {make_close(1, stop_loss, kMarkPrice), bracket, make_close(1, stop_loss, 90'000),
+                            make_order(1, Side::buy, 95'000, kLots / 10)})),
+              ElementsAre(RejectReason::trigger_price_reached, RejectReason::trigger_price_reached,
+                          RejectReason::duplicate_client_order_id));
+  EXPECT_EQ(get_account(kTrader).open_order_count, 0);
+}
+
+TEST_F(TriggerOrderTest, LimitsTheOrdersOfOneAccountAndCancelAllRemovesThoseThatCouldOpenAPosition) {
+  config_.markets = make_default_config(33, kBridgeKey, kOracleKeys).markets;
+  start_with_dollars({1'000'000, 1'000'000});
+  for (std::uint16_t market = 0; market < 33; ++market) {
+    add_trade(kTrader, kMaker, 100, market);
+    for (std::uint64_t id = 32ULL * market; id < 32ULL * (market + 1); ++id)
+      add_request(kTrader,
+                  {PlaceTriggerOrder{{market}, Side::sell, stop_loss, {1}, {id}, Quantity{1}, {}, 0, market >= 5}});
+  }
+  EXPECT_THAT(list_rejections(execute_block()),
+              testing::AllOf(SizeIs(32), testing::Each(RejectReason::trigger_order_limit)));
+  EXPECT_THAT(list_rejections(execute_request(kTrader, {PlaceTriggerOrder{{4}, Side::sell, stop_loss, {1}, {9'999}}})),
+              ElementsAre(RejectReason::trigger_order_limit));
+  EXPECT_EQ(get_account(kTrader).withdrawable_amount, get_account(kTrader).equity - (1'024 * kDollar));
+  EXPECT_THAT(select_events<TriggerOrderCancelled>(execute_request(kTrader, {CancelAllInMarket{{1}}})), SizeIs(32));
+  EXPECT_THAT(select_events<TriggerOrderCancelled>(execute_request(kTrader, {CancelAll{}})), SizeIs(96));
+  EXPECT_THAT(get_account(kTrader).trigger_orders,
+              testing::Each(testing::Field(&TriggerOrderInfo::is_reduce_only, true)));
+}
+
+TEST_F(TriggerOrderTest, CancelAllFreesTheIdsOfABracketWhoseEntryAwaitsRemoval) {
+  config_.limits.max_matches_per_order = 1;
+  start_with_dollars({50'000});
+  for (std::uint64_t id = 100; id > 3; --id) add_request(kTrader, {make_order(id, Side::buy, 95'000, 200)});
+  PlaceBracketOrder bracket = make_bracket(99'000);
+  add_request(kTrader, {bracket, CancelAll{}, bracket, CancelAll{}});
+  bracket.exits[0].client_order_id = {4};
+  add_request(kTrader, {bracket});
+  EXPECT_THAT(list_rejections(execute_block()), IsEmpty());
+  execute_block();
+  EXPECT_THAT(list_exit_lots(), ElementsAre(0, 0));
+  EXPECT_EQ(get_account(kTrader).open_order_count, 1);
+}
+
+TEST_F(TriggerOrderTest, StopLossThatTheLossBudgetBlocksIsArmedAgain) {
+  start_with_long_position();
+  execute_request(kTrader, {AddTradeKey{make_key(9)}, SetTradeKeyLossLimit{0}});
+  block_.requests.push_back(
+      {.signer = make_key(9), .owner = make_key(kTrader), .actions = {make_close(1, stop_loss, 99'000)}});
+  add_request(kMaker, {make_order(1, Side::buy, 98'500, kLots)});
+  execute_block();
+  EXPECT_THAT(list_cancel_reasons<RemainderCancelled>(set_oracle_price(99'000)),
+              ElementsAre(CancelReason::trade_key_loss_limit));
+  EXPECT_THAT(execute_block(), IsEmpty());
+  EXPECT_EQ(get_account(kTrader).trigger_orders.at(0).trigger_price, Price{98'999});
+  EXPECT_EQ(count_filled_lots(set_oracle_price(98'500)), kLots);
+}
+
+TEST_F(TriggerOrderTest, ExitsEndWithAnUnfilledEntry) {
+  start_with_dollars({50'000, 10'000'000});
+  execute_request(kTrader, {make_bracket(99'000)});
+  EXPECT_THAT(select_events<TriggerOrderFired>(move_price(106'000)), IsEmpty());
+  EXPECT_THAT(list_cancel_reasons<TriggerOrderCancelled>(execute_request(kTrader, {CancelOrder{{1}}})),
+              ElementsAre(CancelReason::entry_ended, CancelReason::entry_ended));
+}
+
+TEST_F(TriggerOrderTest, ExitsFollowTheFillsOfAReplacedEntryAndKeepWhatTheOtherExitLeavesUnfilled) {
+  start_with_dollars({50'000, 10'000'000});
+  execute_request(kTrader, {make_bracket(99'000)});
+  execute_request(kMaker, {make_taker(Side::sell, 99'000, 1'000)});
+  EXPECT_THAT(list_exit_lots(), ElementsAre(1'000, 1'000));
+  execute_request(kTrader, {ReplaceOrder{{1}, {99'500}, {kLots}}});
+  execute_request(kMaker, {make_taker(Side::sell, 99'000, 2'000)});
+  EXPECT_THAT(list_exit_lots(), ElementsAre(3'000, 3'000));
+
+  const std::vector<Event> events = move_price(105'000, 500);
+  EXPECT_EQ(count_filled_lots(events), 500);
+  EXPECT_THAT(list_cancel_reasons<OrderCancelled>(events), ElementsAre(CancelReason::exit_fired));
+  EXPECT_THAT(list_exit_lots(), ElementsAre(2'500));
+  EXPECT_EQ(count_filled_lots(move_price(95'000)), 2'500);
+  EXPECT_THAT(get_account(kTrader).positions, IsEmpty());
+}
+
+TEST_F(TriggerOrderTest, CrashFiresAHundredThousandOrdersWithinEachBlocksBudgetAndDelaysNoOtherMarket) {
+  constexpr std::uint32_t kAccountCount = 3'125;
+  constexpr std::uint64_t kOrdersPerAccount = 32;
+  constexpr std::uint64_t kOrderLots = 100;
+  constexpr std::uint64_t kTotalLots = kAccountCount * kOrdersPerAccount * kOrderLots;
+  constexpr std::size_t kEventBudget = 32'768;
+  std::vector<Amount> dollars(kAccountCount + 2, 100);
+  dollars[kTrader] = dollars[kMaker] = 10'000'000;
+  start_with_dollars(dollars);
+  add_request(kMaker, {make_order(1, Side::sell, kMarkPrice, kTotalLots)});
+  for (std::uint32_t account = 2; account < dollars.size(); ++account) {
+    std::vector<Action> actions{make_taker(Side::buy, kMarkPrice, kOrdersPerAccount * kOrderLots)};
+    for (std::uint64_t id = 0; id < kOrdersPerAccount; ++id) {
+      PlaceTriggerOrder order = make_close(id, stop_loss, 99'000 - account - id);
+      order.quantity = {kOrderLots};
+      actions.emplace_back(order);
+    }
+    add_request(account, actions);
+  }
+  add_request(kTrader, {PlaceTriggerOrder{{1}, Side::buy, stop_loss, {100'100}, {1}, Quantity{1}, {}, 0, false}});
+  ASSERT_THAT(list_rejections(execute_block()), IsEmpty());
+
+  std::vector<Event> events = move_price(92'000, kTotalLots);
+  add_oracle_prices({100'100, 100'100}, 1);
+  std::uint64_t filled_lots = 0;
+  for (int block_count = 0; count_filled_lots(events) != 0; ++block_count) {
+    EXPECT_LE(events.size(), kEventBudget + 16);
+    const auto fired = select_events<TriggerOrderFired>(events);
+    EXPECT_EQ(std::ranges::count(fired, MarketId{1}, [](const auto& event) { return event.order.market; }),
+              block_count == 1);
+    filled_lots += count_filled_lots(events);
+    events = execute_block();
+  }
+  EXPECT_EQ(filled_lots, kTotalLots);
+  EXPECT_EQ(get_market().open_interest, Quantity{});
+}
+
+}  // namespace
+}  // namespace furrow::exchange

@@ -1,0 +1,356 @@
+"""The Python client's session rules without I/O, against a model of the chain's rule and an arbitrary network."""
+
+import random
+
+import pytest
+
+import furrow
+from furrow.account_queue import SESSION_CHANGE_TIMEOUT_S, AccountQueue
+from furrow.requests import RequestDraft, sign_drafts
+from furrow.session import Clock, SessionOptions
+from furrow.submission import make_submission
+from request_order_checker import Execution, Report, check_request_order, decode_session_request
+
+CHAIN_ID = bytes(32)
+MAX_LIFETIME_MS = 60_000
+OWNER_KEY = furrow.generate_key()
+TRADE_KEY = furrow.generate_key().as_trade_key(OWNER_KEY.public_key)
+REVOCATION = furrow.RevokeTradeKey(TRADE_KEY.public_key)
+ADDITION = furrow.AddTradeKey(TRADE_KEY.public_key)
+BID = furrow.PlaceOrder(0, "buy", 99_000, 100, 1)
+CANCEL, CANCEL_ALL, WITHDRAWAL = furrow.CancelOrder(1), furrow.CancelAll(), furrow.Withdraw(7)
+SCHEDULE = furrow.ScheduleCancelAll(1)
+
+
+class ModelClient:
+    def __init__(self, **options):
+        self.queue = AccountQueue(OWNER_KEY.public_key, SessionOptions(CHAIN_ID, MAX_LIFETIME_MS, 250, **options))
+        self.time_ms = 10**6
+
+    def get_clock(self):
+        return Clock(self.time_ms, self.time_ms)
+
+    def make_draft(self, *actions, key=OWNER_KEY):
+        return RequestDraft(key, CHAIN_ID, actions, self.time_ms + 3000, self.time_ms + MAX_LIFETIME_MS)
+
+    def submit_actions(self, *actions, key=OWNER_KEY, has_capacity=True):
+        return self.submit_request(furrow.Request.from_draft(self.make_draft(*actions, key=key)), has_capacity)
+
+    def submit_request(self, request, has_capacity=True):
+        self.queue.add_submission(submission := make_submission(request, None, self.time_ms / 1000), has_capacity)
+        self.advance_time(0)
+        return submission
+
+    def advance_time(self, elapsed_ms):
+        self.time_ms += elapsed_ms
+        self.queue.expire_waiting(self.get_clock(), "")
+        list(self.queue.admit_submissions(self.get_clock()))
+        if self.queue.close_blocking_session(self.get_clock(), self.time_ms / 1000) or elapsed_ms:
+            self.queue.update_versions(self.get_clock(), "endpoint")
+
+    def apply_receipt(self, submission, previous_number, time_ms=None):
+        submission.session.apply_receipt(submission, time_ms or self.time_ms, lambda: previous_number)
+        self.advance_time(0)
+
+
+def decode_current(submission):
+    return decode_session_request(submission.current.encoded)
+
+
+@pytest.mark.parametrize(
+    ("earlier_requests", "actions", "expected_after"),
+    [
+        ([[BID], [WITHDRAWAL]], [BID], 0),
+        ([[CANCEL], [BID]], [BID], 1),
+        ([[CANCEL], [furrow.CancelOrder(2)]], [furrow.CancelOrder(2)], 1),
+        ([[CANCEL], [furrow.CancelAllInMarket(0)], [furrow.CancelOrderById(1)]], [CANCEL_ALL], 0),
+        ([[CANCEL_ALL, BID]], [CANCEL_ALL, BID], 0),
+        ([[CANCEL_ALL]], [BID, CANCEL_ALL], 1),
+        ([[CANCEL_ALL]], [furrow.CancelAllInMarket(0)], 1),
+        ([[furrow.CancelAllInMarket(1)], [furrow.CancelAllInMarket(0)]], [furrow.CancelAllInMarket(0), BID], 1),
+        ([[furrow.ScheduleCancelAll(1)]], [BID, furrow.ScheduleCancelAll(2)], 0),
+        ([[furrow.ScheduleCancelAll(1)]], [CANCEL_ALL, BID], 1),
+        ([[REVOCATION]], [CANCEL_ALL], 1),
+    ],
+)
+def test_request_names_the_latest_cancel_that_it_does_not_repeat(earlier_requests, actions, expected_after):
+    client = ModelClient()
+    for earlier_actions in earlier_requests:
+        client.submit_actions(*earlier_actions)
+    assert decode_current(client.submit_actions(*actions)).after == expected_after
+
+
+def test_cancel_is_signed_again_until_its_deadline_and_then_delays_nothing():
+    client = ModelClient()
+    cancel, deadline_ms = client.submit_actions(CANCEL), client.time_ms + MAX_LIFETIME_MS
+    client.advance_time(59_000)
+    order = client.submit_actions(BID)
+    assert (decode_current(cancel).number, decode_current(cancel).expiry_ms) == (1, deadline_ms)
+    assert decode_current(order).after == 1
+    client.advance_time(1001)
+    assert cancel.current is None
+    assert (decode_current(order).number, decode_current(order).after) == (2, 0)
+
+
+def test_only_the_newest_abandoned_order_gets_a_noop_and_a_requote_keeps_its_cancels():
+    client = ModelClient()
+    requote, older, newest = [client.submit_actions(*actions) for actions in ([CANCEL, BID], [BID], [BID])]
+    for submission in (requote, older, newest):
+        submission.current.was_sent = True
+        submission.abandon_actions("refused")
+    client.advance_time(1)
+    assert (decode_current(requote).number, decode_current(requote).actions, older.current) == (1, [CANCEL], None)
+    assert (decode_current(newest).number, decode_current(newest).after, decode_current(newest).actions) == (3, 1, [])
+
+
+def test_possibly_skipped_order_gets_new_bytes_and_a_payment_does_not():
+    client = ModelClient()
+    _, order, payment = [client.submit_actions(action) for action in (CANCEL, BID, WITHDRAWAL)]
+    order.current.unrefused_send_count = payment.current.unrefused_send_count = 1
+    client.advance_time(1)
+    assert (len(order.request.get_versions()), len(payment.request.get_versions())) == (2, 1)
+    assert order.current.expiry_ms < order.expiry_ms
+
+
+def test_receipt_disproves_only_the_numbers_above_its_previous_number():
+    client = ModelClient()
+    first, second, third = [client.submit_actions(BID) for _ in range(3)]
+    client.apply_receipt(third, previous_number=1)
+    assert (first.is_disproved, second.is_disproved, first.current) == (False, True, None)
+
+
+def test_request_of_another_key_waits_for_a_receipt_and_then_for_a_noop():
+    client = ModelClient()
+    order, payment = client.submit_actions(BID, key=TRADE_KEY), client.submit_actions(WITHDRAWAL)
+    order.current.was_sent = True
+    assert (decode_current(order).actions, payment.versions) == ([BID], [])
+    client.advance_time(int(1000 * SESSION_CHANGE_TIMEOUT_S))
+    assert (decode_current(order).actions, payment.versions) == ([], [])
+    client.apply_receipt(order, previous_number=0)
+    assert decode_current(payment).actions == [WITHDRAWAL]
+
+
+def test_cancel_all_of_another_key_causes_a_noop_at_once():
+    client = ModelClient()
+    (order := client.submit_actions(BID, key=TRADE_KEY)).current.was_sent = True
+    client.submit_actions(CANCEL_ALL)
+    assert decode_current(order).actions == []
+
+
+def test_revocation_with_cancel_all_waits_for_no_request_of_its_key():
+    client = ModelClient()
+    client.submit_actions(CANCEL, key=TRADE_KEY)
+    payment, revocation = client.submit_actions(WITHDRAWAL), client.submit_actions(REVOCATION, CANCEL_ALL)
+    assert (payment.is_queued, payment.versions) == (False, [])
+    assert decode_current(client.submit_actions(BID)).after == decode_current(revocation).number
+    assert client.submit_actions(furrow.AddTradeKey(TRADE_KEY.public_key)).versions == []
+
+
+def test_revocation_between_waiting_requests_passes_its_key_once_that_is_admitted():
+    client = ModelClient()
+    first = client.submit_actions(CANCEL)
+    client.submit_actions(CANCEL, key=TRADE_KEY)
+    _, revocation, order = [client.submit_actions(*actions) for actions in ([BID], [REVOCATION, CANCEL_ALL], [BID])]
+    client.apply_receipt(first, previous_number=0)
+    assert decode_current(order).after == decode_current(revocation).number == 2
+
+
+def test_revocation_alone_waits_only_for_the_cancels_of_its_key():
+    for action, is_sent in ((BID, True), (CANCEL, False)):
+        client = ModelClient()
+        client.submit_actions(action, key=TRADE_KEY)
+        assert bool(client.submit_actions(REVOCATION).versions) == is_sent
+
+
+def test_cancel_takes_its_predecessors_past_the_capacity_limit():
+    client = ModelClient()
+    order = client.submit_actions(BID, has_capacity=False)
+    assert order.versions == []
+    cancel = client.submit_actions(CANCEL)
+    assert (order.number, cancel.number) == (1, 2)
+
+
+def test_retried_order_is_named_by_a_later_order_but_not_by_a_cancel():
+    client = ModelClient(waits_for_predecessor=True)
+    submissions = [client.submit_actions(action) for action in (BID, BID, CANCEL_ALL)]
+    assert [decode_current(submission).after for submission in submissions] == [0, 1, 0]
+
+
+def test_batch_is_sent_at_once_and_a_noop_replaces_its_abandoned_order():
+    client = ModelClient()
+    order, payment = map(client.submit_request, sign_drafts([client.make_draft(BID), client.make_draft(WITHDRAWAL)]))
+    order.abandon_actions("refused")
+    client.advance_time(1)
+    assert (decode_current(order).actions, decode_current(payment).after) == ([], decode_current(order).number)
+
+
+def test_nothing_is_signed_without_a_recent_block_time():
+    client = ModelClient()
+    client.get_clock = lambda: Clock(client.time_ms, client.time_ms - MAX_LIFETIME_MS // 2 - 1)
+    order = client.submit_actions(BID)
+    client.advance_time(3001)
+    assert (order.versions, order.is_queued) == ([], False)
+    assert "30 s old by this machine's clock" in order.failure_reason
+
+
+def test_without_a_recent_block_the_expiry_is_the_deadline_and_expiries_never_fall():
+    client = ModelClient()
+    client.get_clock = lambda: Clock(client.time_ms, 0)
+    first_order, cancel, second_order = [client.submit_actions(action) for action in (BID, CANCEL, BID)]
+    assert list(client.queue.admit_submissions(client.get_clock(), needs_recent_block=False)) == [first_order, cancel]
+    assert first_order.deadline_ms == first_order.current.expiry_ms < cancel.deadline_ms == cancel.current.expiry_ms
+    assert list(client.queue.admit_submissions(Clock(client.time_ms, client.time_ms))) == [second_order]
+
+
+def test_cancel_of_a_reused_id_stays_before_a_later_order_while_all_are_refused():
+    client = ModelClient()
+    requote, duplicate, cancel = [client.submit_actions(*actions) for actions in ([CANCEL, BID], [BID], [CANCEL])]
+    for submission in (requote, duplicate):
+        submission.abandon_actions("refused")
+    client.advance_time(1)
+    assert decode_current(cancel).actions == [CANCEL]
+    assert decode_current(client.submit_actions(BID)).after == cancel.number
+
+
+def test_cancel_all_repeats_the_latest_schedule_while_one_is_pending():
+    client = ModelClient()
+    for index in (1, 2):
+        client.submit_actions(furrow.ScheduleCancelAll(index), furrow.CancelOrder(index), BID)
+    current = decode_current(cancel_all := client.submit_actions(CANCEL_ALL))
+    assert (current.actions, current.after) == ([CANCEL_ALL, furrow.ScheduleCancelAll(2)], 0)
+    client.apply_receipt(cancel_all, previous_number=0)
+    assert decode_current(client.submit_actions(CANCEL_ALL)).actions == [CANCEL_ALL]
+
+
+@pytest.mark.parametrize(
+    ("earlier_action", "action", "is_sent"),
+    [(CANCEL, CANCEL_ALL, True), (CANCEL, CANCEL, False), (SCHEDULE, CANCEL_ALL, False)],
+)
+def test_only_a_cancel_all_passes_another_key_and_only_its_cancels_of_orders(earlier_action, action, is_sent):
+    client = ModelClient()
+    client.submit_actions(earlier_action, key=TRADE_KEY)
+    assert bool(client.submit_actions(action).versions) == is_sent
+    assert client.submit_actions(BID).versions == []
+
+
+def test_waiting_schedule_takes_effect_with_the_revocation_and_not_before_it():
+    client = ModelClient()
+    client.submit_actions(CANCEL, BID, key=TRADE_KEY)
+    schedule, revocation = client.submit_actions(SCHEDULE, CANCEL), client.submit_actions(REVOCATION, CANCEL_ALL)
+    assert (schedule.versions, decode_current(revocation).actions) == ([], [REVOCATION, CANCEL_ALL, SCHEDULE])
+
+
+class Simulation:
+    """Any signed version can reach the chain at any time, and any receipt can reach the client late or never."""
+
+    ACTION_LISTS = [
+        [BID],
+        [WITHDRAWAL],
+        [CANCEL],
+        [CANCEL_ALL],
+        [CANCEL, WITHDRAWAL],
+        [furrow.CancelAllInMarket(0), BID],
+        [furrow.CancelAllInMarket(1), BID],
+        [CANCEL, furrow.PlaceOrder(0, "buy", 99_000, 100, 2)],
+        [SCHEDULE, furrow.CancelOrder(2), BID],
+        [furrow.ScheduleCancelAll(2), CANCEL],
+    ]
+
+    def __init__(self, seed):
+        self.generator, self.client = random.Random(seed), ModelClient(waits_for_predecessor=seed % 4 == 0)
+        self.keys = [OWNER_KEY, TRADE_KEY, TRADE_KEY] if seed % 3 else [OWNER_KEY]
+        self.submissions, self.reports, self.executions, self.receipts = [], [], [], []
+        self.records = {}  # By signer and nonce: `current`, and the time of the last execution.
+        self.is_revoked, self.rotates_key = False, seed % 2 == 1
+
+    def submit_request(self):
+        key, actions = self.generator.choice(self.keys), self.generator.choice(self.ACTION_LISTS)
+        if self.generator.random() < 0.03:
+            key, actions, self.keys = OWNER_KEY, [REVOCATION, CANCEL_ALL], [OWNER_KEY]
+            self.exempt_trade_key()
+        elif self.rotates_key and self.generator.random() < 0.15:
+            key, actions = OWNER_KEY, [REVOCATION if TRADE_KEY in self.keys else ADDITION]
+            self.keys = [OWNER_KEY] if TRADE_KEY in self.keys else [OWNER_KEY, TRADE_KEY, TRADE_KEY]
+        request = furrow.Request.from_draft(self.client.make_draft(*actions, key=key))
+        is_exported = self.generator.random() < 0.1 and REVOCATION not in actions and request.encoded
+        self.reports.append(Report(actions, self.client.time_ms + (3000 if is_exported else MAX_LIFETIME_MS)))
+        self.submissions.append(self.client.submit_request(request))
+
+    def exempt_trade_key(self):
+        for submission, report in zip(self.submissions, self.reports, strict=True):
+            if submission.signer == TRADE_KEY.public_key:
+                report.min_deadline_ms = 0
+
+    def choose_version(self):
+        versions = [version for submission in self.submissions for version in submission.versions]
+        versions = [version for version in versions if version.expiry_ms >= self.client.time_ms]
+        candidates = [version for version in versions if version.was_sent or version is version.submission.current]
+        if not candidates:
+            return None
+        version = self.generator.choice(candidates)
+        version.was_sent, version.unrefused_send_count = True, 1
+        return version
+
+    def execute_version(self):
+        if (version := self.choose_version()) is None:
+            return
+        request, time_ms = decode_session_request(version.encoded), self.client.time_ms
+        current, last_time_ms = self.records.get((request.signer, request.nonce), (0, 0))
+        current *= time_ms <= last_time_ms + MAX_LIFETIME_MS
+        assert request.expiry_ms <= time_ms + MAX_LIFETIME_MS
+        if request.after <= current < request.number and not (
+            self.is_revoked and request.signer == TRADE_KEY.public_key
+        ):
+            self.records[request.signer, request.nonce] = request.number, time_ms
+            self.is_revoked = REVOCATION in request.actions or (self.is_revoked and ADDITION not in request.actions)
+            self.executions.append(Execution(request, time_ms))
+            self.receipts.append((version.submission, current, time_ms))
+
+    def refuse_version(self):
+        if (version := self.choose_version()) and not version.submission.payload.is_cancel_only:
+            version.submission.abandon_actions("refused")
+        self.client.advance_time(1)
+
+    def deliver_receipt(self):
+        if self.receipts:
+            receipt = self.receipts.pop(self.generator.randrange(len(self.receipts)))
+            if self.generator.random() < 0.8:
+                self.client.apply_receipt(*receipt)
+
+    def advance_time(self):
+        self.client.advance_time(self.generator.choice([10, 10, 10, 600, 3000, 31_000, 61_000]))
+
+    def run_steps(self):
+        steps = self.submit_request, self.execute_version, self.refuse_version, self.deliver_receipt, self.advance_time
+        for step in self.generator.choices(steps, [3, 10, 1, 5, 1], k=150):
+            step()
+        for submission, report in zip(self.submissions, self.reports, strict=True):
+            report.positions = {decode_session_request(version.encoded).position for version in submission.versions}
+            if submission.is_abandoned and not submission.list_undecided_versions():
+                report.has_executed = False
+        check_request_order(self.reports, self.executions)
+        return len(self.executions)
+
+
+def run_simulations(seed_count=1000):
+    assert sum(Simulation(seed).run_steps() for seed in range(seed_count)) > 5 * seed_count
+
+
+def test_guarantee_holds_in_random_executions():
+    run_simulations()
+
+
+@pytest.mark.parametrize(
+    ("target", "replacement", "expected_message"),
+    [
+        ("furrow.session._Predecessors.choose_after", lambda *_: 0, "cancels: "),
+        ("furrow.session.Session.is_covered", lambda *_: True, "report: "),
+        ("furrow.account_queue.AccountQueue._find_blocking_session", lambda *_: None, "order: |cancels: "),
+        ("furrow.account_queue._can_change_state_after", lambda *_: False, "order: |cancels: "),
+    ],
+    ids=["after", "proof_deadline", "session_change", "cancel_all"],
+)
+def test_random_executions_detect_a_removed_rule(monkeypatch, target, replacement, expected_message):
+    monkeypatch.setattr(target, replacement)
+    with pytest.raises(AssertionError, match=expected_message):
+        run_simulations()

@@ -1,0 +1,130 @@
+"""Stop-loss and take-profit orders, through the Python client, the commands and the checker."""
+
+import json
+import time
+
+import pytest
+
+import furrow
+from localnet import ExitCode, wait_until
+from python_client_support import list_endpoints
+from tools.checker.cluster import Cluster
+from tools.checker.market_data import summarize_market_data
+from tools.checker.proofs import Chain
+from tools.checker.replay import summarize_chain
+
+BRACKET_MARKET, COMMAND_MARKET, LIMIT_MARKET, TRADE_KEY_MARKET = range(4)
+
+
+def publish_price(localnet, client, market, price):
+    for path in localnet.directory.glob("keys/oracle-*.key"):
+        update = furrow.UpdateOraclePrices(time.time_ns() // 10**6, [market.make_oracle_price(price)])
+        result = client.execute_actions(update, key=furrow.load_key(path)).raise_for_rejection()
+    localnet.wait_until_ready(result.height)
+
+
+def test_stop_loss_of_an_entry_closes_the_position_without_its_client(shared_localnet, client, unused_keys):
+    market, trader = client.get_market(BRACKET_MARKET), unused_keys.pop()
+    client.execute_actions(market.make_order("sell", "1000", "2"), market.make_order("buy", "965", "5"))
+    exits = [market.make_exit("stop_loss", "975", client_order_id=1), market.make_exit("take_profit", "1100")]
+    with furrow.BlockingClient(list_endpoints(shared_localnet), shared_localnet.genesis_file, trader) as other:
+        assert other.execute_market_order(market, "buy", "3", exits=exits).filled_quantity == 20_000
+        other.execute_actions(furrow.CancelAll())
+        account = other.fetch_account()
+    assert [(order.kind, order.quantity) for order in account.trigger_orders] == [
+        ("stop_loss", 20_000),
+        ("take_profit", 20_000),
+    ]
+    assert account.is_verified
+
+    publish_price(shared_localnet, client, market, "970")
+    wait_until(lambda: not client.fetch_account(trader.public_key).positions, "the position is closed")
+    account, key = client.fetch_account(trader.public_key), {"account_key": trader.public_key}
+    assert account.trigger_orders == []
+    assert sum(entry.amount for entry in client.iterate_ledger(**key)) == account.collateral
+    close, entry = client.iterate_order_history(**key)
+    assert (close.trigger.kind, close.status, close.average_fill_price) == ("stop_loss", "filled", 96_500)
+    assert (close.client_order_id, close.time_in_force, close.is_reduce_only) == (1, "immediate_or_cancel", True)
+    assert (entry.trigger, entry.original_quantity, entry.time_in_force) == (None, 30_000, "immediate_or_cancel")
+    assert [(row.order.kind, row.status, row.mark_price) for row in client.iterate_trigger_history(**key)] == [
+        ("take_profit", "cancelled", None),
+        ("stop_loss", "fired", 97_000),
+    ]
+    fired = list(client.iterate_trigger_history(**key))[-1]
+    assert (fired.order_id, fired.filled_quantity, fired.cancel_reason) == (close.order_id, 20_000, None)
+    assert client.fetch_order_status(1, **key).status == "filled"
+    events = (event for update in client.stream_account(**key) for event in update.events)
+    assert next(event for event in events if isinstance(event, furrow.TriggerOrderFired)).rejection is None
+
+
+def test_fired_limit_order_rests_under_its_id_and_one_without_margin_is_rejected(shared_localnet, client):
+    market = client.get_market(LIMIT_MARKET)
+    options = {"limit_price": "1000", "is_reduce_only": False}
+    orders = [
+        market.make_trigger_order("stop_loss", "buy", "1010", quantity, client_order_id=index, **options)
+        for index, quantity in enumerate(("1", "1000000", "2"))
+    ]
+    client.execute_actions(*orders).raise_for_rejection()
+    assert client.execute_actions(furrow.CancelOrder(2)).events[0].reason == "is_trigger_order"
+    assert isinstance(client.execute_actions(furrow.CancelTriggerOrder(2)).events[0], furrow.TriggerOrderCancelled)
+    publish_price(shared_localnet, client, market, "1010")
+    assert wait_until(lambda: client.fetch_order(0), "the order rests").price == 100_000
+    assert [(row.status, row.reject_reason) for row in client.iterate_trigger_history(market, start_ms=1)] == [
+        ("rejected", "insufficient_margin"),
+        ("fired", None),
+        ("cancelled", None),
+    ]
+    with pytest.raises(furrow.InvalidInputError, match="different kinds"):
+        furrow.attach_exits(market.make_order("buy", "990", "1"))
+
+
+def test_revoked_trade_key_leaves_only_its_stop_loss_which_outlasts_an_empty_loss_budget(
+    shared_localnet, client, key, unused_keys
+):
+    market, trade_key = client.get_market(TRADE_KEY_MARKET), furrow.generate_key()
+    client.execute_actions(
+        market.make_order("sell", "1000", "1"), market.make_order("buy", "985", "1"), key=unused_keys.pop()
+    )
+    actions = (
+        market.make_order("buy", "1000", "1"),
+        furrow.AddTradeKey(trade_key.public_key),
+        furrow.SetTradeKeyLossLimit(0),
+    )
+    shared_localnet.wait_until_ready(client.execute_actions(*actions).height)
+    entry = market.make_trigger_order("take_profit", "buy", "995", "100", is_reduce_only=False)
+    stop_loss = market.make_trigger_order("stop_loss", "sell", "990")
+    client.execute_actions(entry, stop_loss, key=trade_key.as_trade_key(key.public_key)).raise_for_rejection()
+    client.execute_actions(furrow.RevokeTradeKey(trade_key.public_key), furrow.CancelAll())
+    publish_price(shared_localnet, client, market, "990")
+    assert [(row.status, row.cancel_reason) for row in client.iterate_trigger_history()] == [
+        ("fired", "trade_key_loss_limit"),
+        ("cancelled", "cancel_all"),
+    ]
+    assert [order.trigger_price for order in client.fetch_account().trigger_orders] == [98_999]
+    publish_price(shared_localnet, client, market, "985")
+    assert client.fetch_account().positions == []
+
+
+def test_commands_place_show_and_cancel_trigger_orders(shared_localnet, client, key_file):
+    market, run = client.get_market(COMMAND_MARKET), shared_localnet.run_client
+    options = ("--key", key_file, "--market", market.symbol)
+    stop_loss = ("order", "stop-loss", *options, "--trigger-price")
+    client.execute_actions(market.make_order("sell", "1000", "1"), market.make_order("buy", "990", "1"))
+    assert "no position" in run(*stop_loss, "950", expected_exit_code=ExitCode.FAILURE).stderr
+    output = run("order", "market", *options, "--side", "buy", "--quantity", "1", "--take-profit", "1100").stdout
+    assert "now covers 1.0000" in output
+    assert "fire at once" in run(*stop_loss, "1050", expected_exit_code=ExitCode.REQUEST_REJECTED).stderr
+    run(*stop_loss, "900", "--id", "7", "--quantity", "0.5", "--limit-price", "899")
+    run(*stop_loss, "995")
+    assert f"7  stop_loss at 900.00: sell 0.5000 {market.symbol} at 899.00" in run("account", "--key", key_file).stdout
+    cancel = ("order", "cancel", "--key", key_file, "--id", "7")
+    assert "add --trigger" in run(*cancel, expected_exit_code=ExitCode.REQUEST_REJECTED).stderr
+    assert "cancelled (requested)" in run(*cancel, "--trigger").stdout
+    publish_price(shared_localnet, client, market, "994")
+    account = json.loads(run("account", "--key", key_file, "--json").stdout)
+    assert (account["positions"], account["trigger_orders"]) == ([], [])
+    history = run("history", "triggers", "--key", key_file).stdout
+    assert all(text in history for text in ("fired", "994.00", "requested", "reduce_only")), history
+
+    cluster = Cluster(Chain(shared_localnet.genesis_file), list_endpoints(shared_localnet), set())
+    assert dict(summarize_chain(cluster, 2).examples) == dict(summarize_market_data(cluster, 2).examples) == {}

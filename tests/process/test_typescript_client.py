@@ -1,0 +1,77 @@
+"""Runs the tests in clients/typescript/test, and uses the packed package from Node.js and Chromium."""
+
+import json
+import shutil
+
+import pytest
+
+from localnet import REPOSITORY_DIRECTORY, TIMEOUT_S, run_command
+from python_client_support import list_endpoints
+
+PACKAGE_DIRECTORY = REPOSITORY_DIRECTORY / "clients/typescript"
+TRADING_SCRIPT = """
+const [endpoints, genesisText, keyText, hasWebCrypto] = arguments;
+if (!hasWebCrypto) delete Crypto.prototype.subtle;
+return (async () => {
+  const [genesis, key] = [furrow.parseGenesis(genesisText), await furrow.Key.parseFile(keyText)];
+  const client = new furrow.Client({ endpoints, genesis, key, orderLifetimeMs: 30000 });
+  const stream = await client.openAccountStream();
+  const order = client.getMarket(5).makeOrder("buy", "990", "1", { clientOrderId: 2n ** 64n - 1n });
+  const records = [(await client.executeActions(order)).events[0], ...(await client.fetchOpenOrders()).orders];
+  for await (const { events } of stream) {
+    if (events.length === 0) continue;
+    records.push(events[0]);
+    client.close();
+  }
+  return records.map((record) => String(record.clientOrderId));
+})();
+"""
+
+
+@pytest.fixture(scope="module", autouse=True)
+def project_directory(tmp_path_factory):
+    """Builds the package, and installs its archive in a project outside the checkout."""
+    directory = tmp_path_factory.mktemp("project")
+    run_command(REPOSITORY_DIRECTORY / "scripts/install-npm-packages")
+    run_command("npm", "pack", "--pack-destination", directory, directory=PACKAGE_DIRECTORY)
+    (directory / "package.json").write_text('{"type": "module"}')
+    run_command("npm", "install", "--prefer-offline", "--no-audit", *directory.glob("*.tgz"), directory=directory)
+    return directory
+
+
+def test_unit_tests_pass():
+    run_command("npm", "test", directory=PACKAGE_DIRECTORY)
+
+
+def test_lock_file_names_no_registry():
+    packages = json.loads((PACKAGE_DIRECTORY / "package-lock.json").read_text())["packages"]
+    assert [name for name, package in packages.items() if "resolved" in package] == []
+
+
+@pytest.mark.parametrize(
+    ("name", "fixture_name"),
+    [
+        ("failover", "localnet"),
+        ("epochs", "localnet"),
+        *((name, "shared_localnet") for name in ("trading", "market-data", "ccxt", "triggers", "false-endpoint")),
+    ],
+)
+def test_localnet_tests_pass(name, fixture_name, request, monkeypatch):
+    monkeypatch.setenv("FURROW_LOCALNET", str(request.getfixturevalue(fixture_name).directory))
+    run_command("node", "--test-reporter=spec", PACKAGE_DIRECTORY / f"test/localnet/{name}.test.js")
+
+
+def test_example_runs_on_the_installed_package(project_directory, shared_localnet, key_file):
+    example_file = shutil.copy(PACKAGE_DIRECTORY / "examples/first-order.js", project_directory)
+    endpoints = ",".join(list_endpoints(shared_localnet))
+    assert "order_placed" in run_command("node", example_file, endpoints, shared_localnet.genesis_file, key_file).stdout
+
+
+@pytest.mark.parametrize("has_web_crypto", [True, False])
+def test_page_on_disk_trades(project_directory, shared_localnet, key_file, browser, has_web_crypto):
+    page_file = project_directory / "index.html"
+    page_file.write_text('<!doctype html><script src="node_modules/furrow-client/dist/furrow.min.js"></script>')
+    browser.get(page_file.as_uri())
+    browser.set_script_timeout(TIMEOUT_S)
+    arguments = (list_endpoints(shared_localnet), shared_localnet.genesis_file.read_text(), key_file.read_text())
+    assert browser.execute_script(TRADING_SCRIPT, *arguments, has_web_crypto) == [str(2**64 - 1)] * 3

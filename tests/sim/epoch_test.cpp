@@ -1,0 +1,168 @@
+#include <gtest/gtest.h>
+
+#include "sim/operators.h"
+#include "sim/random_run.h"
+#include "sim/running_cluster.h"
+#include "sim/scripted_peers.h"
+
+namespace furrow::sim {
+namespace {
+
+// The subject has voted for the heights 17 to 19, which are the first of term 4.
+class BoundaryRuleTest : public testing::Test, public ScriptedCluster {
+ protected:
+  BoundaryRuleTest() : ScriptedCluster{4} {
+    set_log_level(LogLevel::off);
+    recover_subject({genesis_qc});
+    parent_qc = extend_chain({extend_chain({extend_chain(open_term({4}, genesis_qc))})});
+  }
+  void TearDown() override { EXPECT_EQ(get_cluster().get_simulator().get_violation(), std::nullopt); }
+
+  QuorumCertificate extend_chain(const Certificates& certificates, std::optional<EpochEnd> epoch_end = {}) {
+    const Block block = propose_closing_block(certificates, std::move(epoch_end));
+    const std::optional<VoteData> vote = find_vote(block);
+    EXPECT_TRUE(vote) << "height " << block->height.value;
+    return certify_vote(vote.value_or(VoteData{}));
+  }
+
+  Block propose_closing_block(const Certificates& certificates, std::optional<EpochEnd> epoch_end) {
+    BlockContent block = make_block(certificates);
+    block.epoch_end = std::move(epoch_end);
+    return propose_block(certificates, std::move(block));
+  }
+
+  // Returns the certificates that open the new epoch.
+  Certificates end_epoch(const QuorumCertificate& closing_qc) {
+    send_message(0, Certificates{closing_qc});
+    EXPECT_TRUE(get_peer(0).wait_for_message<EpochAnnouncement>());
+    for (std::size_t index = 0; index < 3; ++index) send_message(index, EpochAnnouncement{1});
+    return {make_genesis_certificate(get_cluster().get_epochs().get_latest_chain())};
+  }
+
+  // The closing block is at height 20. A view change follows its child, and the result is for height 27.
+  QuorumCertificate close_after_view_change() {
+    const QuorumCertificate child_qc = extend_chain({extend_chain({parent_qc}, valid_end)});
+    return extend_chain({extend_chain({extend_chain(open_term({6}, child_qc))})});
+  }
+
+  Operators operators{get_cluster()};
+  const QuorumCertificate genesis_qc = make_genesis_certificate(get_cluster().get_chain());
+  const UpdateValidator update{.index = 0, .address = "host:1"};
+  const EpochEnd valid_end{operators.sign_change(update, false)};
+  QuorumCertificate parent_qc;
+};
+
+TEST_F(BoundaryRuleTest, CommitsTheClosingBlockInsteadOfADescendant) {
+  const QuorumCertificate closing_qc = close_after_view_change();
+  EXPECT_EQ(closing_qc.data.height, Height{27});
+  EXPECT_EQ(closing_qc.get_committed_height(), Height{20});
+  EXPECT_TRUE(closing_qc.is_closing());
+}
+
+TEST_F(BoundaryRuleTest, SignsNoHeightInTwoEpochs) {
+  const Block block = propose_block(end_epoch(close_after_view_change()));
+  EXPECT_EQ(block->height, Height{25});
+  EXPECT_FALSE(find_vote(block));
+}
+
+TEST_F(BoundaryRuleTest, VotesInTheNextEpochAndIgnoresTheEndedOne) {
+  const QuorumCertificate closing_qc = extend_chain({extend_chain({extend_chain({parent_qc}, valid_end)})});
+  const Certificates old_opening = open_term({9}, closing_qc);
+  const Certificates opening = end_epoch(closing_qc);
+  send_message(0, old_opening);
+  EXPECT_EQ(extend_chain(opening).data.height, Height{25});
+}
+
+TEST_F(BoundaryRuleTest, RepeatsTheStartupQueryInTheNextEpoch) {
+  const QuorumCertificate closing_qc = extend_chain({extend_chain({extend_chain({parent_qc}, valid_end)})});
+  const std::vector<Proposal> old_proposals = get_sent_proposals();
+  const Certificates opening = end_epoch(closing_qc);
+  const QuorumCertificate forgotten_qc = extend_chain(opening);
+  erase_subject_disk();
+  recover_subject(old_proposals.front().certificates);
+  for (const Proposal& proposal : old_proposals) send_message(0, proposal);
+  end_epoch(closing_qc);
+  EXPECT_FALSE(find_vote(propose_block(opening)));
+  for (std::size_t index = 0; index < 2; ++index) EXPECT_TRUE(answer_query(index, {forgotten_qc}));
+  EXPECT_EQ(get_subject().get_view().consensus.locked_height, forgotten_qc.data.height);
+}
+
+TEST_F(BoundaryRuleTest, RefusesAnInvalidClosingBlock) {
+  EpochEnd under_signed = valid_end;
+  under_signed.signed_change.signatures.pop_back();
+  EpochEnd with_demotion = valid_end;
+  with_demotion.demotions.push_back({1, {1'000}});
+  for (const EpochEnd& epoch_end : {under_signed, with_demotion, EpochEnd{operators.sign_change(update, false, -1s)}})
+    EXPECT_FALSE(find_vote(propose_closing_block({parent_qc}, epoch_end)));
+  const QuorumCertificate closing_block_qc = extend_chain({parent_qc}, valid_end);
+  EXPECT_FALSE(find_vote(propose_closing_block({closing_block_qc}, valid_end)));
+  extend_chain({closing_block_qc});
+}
+
+TEST_F(BoundaryRuleTest, RefusesAClosingBlockAfterAViewChange) {
+  EXPECT_FALSE(find_vote(propose_closing_block(open_term({5}, parent_qc), valid_end)));
+  extend_chain(open_term({5}, parent_qc));
+}
+
+TEST(EpochTest, ABoundaryDelaysCommitsByLessThan100Ms) {
+  for (const CommitRule rule : {CommitRule::three_chain, CommitRule::two_chain}) {
+    RunningCluster run{{.commit_rule = rule}, 1, 2ms};
+    Operators operators{run.cluster};
+    run.simulator.run_for(500ms);
+    Duration max_gap{};
+    Height height;
+    MonotonicTime commit_time = run.simulator.get_time();
+    for (EpochNumber number = 1; number <= 4; ++number) {
+      Operators::submit_change(run.cluster.get_host(0),
+                               number < 4 ? operators.sign_change({1, "name" + std::to_string(number)}, false)
+                                          : operators.sign_key_change(1, true));
+      for (int step = 0; step < (number < 4 ? 200 : 1'400); ++step) {
+        run.simulator.run_for(1ms);
+        if (std::exchange(height, run.cluster.get_committed_height()) != run.cluster.get_committed_height())
+          commit_time = run.simulator.get_time();
+        max_gap = std::max(max_gap, run.simulator.get_time() - commit_time);
+      }
+      EXPECT_EQ(run.cluster.get_epochs().get_latest_number(), number);
+    }
+    EXPECT_LT(max_gap, 100ms);
+    run.expect_recovery();
+  }
+}
+
+TEST(EpochTest, EveryOrderThatAReplacedValidatorAcceptedCommits) {
+  RunningCluster run;
+  Operators operators{run.cluster};
+  Clients& clients = run.cluster.get_clients();
+  std::vector<RequestId> request_ids;
+  for (int step = 0; step < 500; ++step) {
+    if (step == 50) Operators::submit_change(run.cluster.get_host(0), operators.sign_key_change(1, false));
+    request_ids.push_back(clients.submit_probe_order(run.cluster.get_host(1)));
+    run.simulator.run_for(3ms);
+    if (run.cluster.get_epochs().get_latest_number() > 0) break;
+  }
+  EXPECT_EQ(run.cluster.get_epochs().get_latest_number(), 1U);
+  run.expect_recovery();
+  std::erase_if(request_ids, [&](const RequestId& request_id) { return clients.is_refused(request_id); });
+  EXPECT_GE(request_ids.size(), 50U);
+  for (const RequestId& request_id : request_ids) EXPECT_TRUE(clients.find_height(request_id));
+}
+
+TEST(EpochTest, AnEmptyDiskCatchesUpThroughManyEpochs) {
+  RunningCluster run{
+      {.validator = {.storage = {.snapshot_interval_blocks = 20}, .sync = {.snapshot_sync_gap_bytes = 1}}}};
+  Operators operators{run.cluster};
+  run.cluster.get_host(3).replace_disk({});
+  operators.start_changes(100ms);
+  run.cluster.expect_progress("30 epochs", 60s, [&] { return run.cluster.get_epochs().get_latest_number() >= 30; });
+  run.expect_recovery();
+  EXPECT_GE(run.cluster.get_host(3).get_consensus_chain().get_epoch().number, 30U);
+}
+
+TEST(EpochTest, RandomRunsPass) {
+  set_log_level(LogLevel::off);
+  for (std::uint64_t seed = 1; seed <= 4; ++seed)
+    EXPECT_EQ(run_seed({.seed = seed, .scenario = Scenario::epochs}).violation, std::nullopt) << "seed " << seed;
+}
+
+}  // namespace
+}  // namespace furrow::sim

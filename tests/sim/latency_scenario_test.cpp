@@ -1,0 +1,51 @@
+#include "sim/latency_scenario.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "common/log.h"
+
+namespace furrow::sim {
+namespace {
+
+LatencyReport measure_small_network(Adversary::Strategy behaviors) {
+  set_log_level(LogLevel::off);
+  LatencyReport report = measure_latency({.network = TestNetwork::four_sites,
+                                          .validator_count = 13,
+                                          .lost_packets_per_million = 2'000,
+                                          .orders_per_s = 2'000,
+                                          .request_weight = 10,
+                                          .behaviors = std::move(behaviors),
+                                          .warmup_s = 2,
+                                          .duration_s = 5});
+  fmt::print("{}\n", format_report(report));
+  EXPECT_EQ(report.violation, std::nullopt);
+  EXPECT_GT(report.order_count, 800U);
+  EXPECT_EQ(report.refused_count + report.uncommitted_count, 0U);
+  return report;
+}
+
+TEST(LatencyScenarioTest, LatencyCoversThreeRoundsOfVotesAndTheClientsRoundTrip) {
+  const LatencyReport report = measure_small_network({});
+  // No site holds a quorum, and the nearest two are 35 ms apart.
+  EXPECT_GT(report.at_validator.p50, 4 * 35);
+  // Without early proposals, each block needs a round trip between two sites.
+  EXPECT_LT(report.block_interval_ms, 70);
+  EXPECT_GT(report.at_client.p99, report.at_validator.p99);
+  const double mean_ms = std::reduce(report.mean_stages_ms.begin(), report.mean_stages_ms.end());
+  EXPECT_NEAR(mean_ms, report.at_validator.p50, report.at_validator.p50 / 4);
+}
+
+TEST(LatencyScenarioTest, FalseEarlyProposalsPartialVotesAndRepairFloodsGetNoOrderRefused) {
+  using enum liar::Behavior;
+  EXPECT_LT(measure_small_network({early_proposals, partial_votes, repair_floods}).at_validator.p99, 2'500);
+}
+
+TEST(LatencyScenarioTest, NearbyPeersThatWithholdBatchesAndFloodRequestsGetNoOrderRefused) {
+  const LatencyReport report = measure_small_network({liar::Behavior::withheld_batches, liar::Behavior::floods});
+  EXPECT_LT(report.at_validator.p99, 2'500);
+}
+
+}  // namespace
+}  // namespace furrow::sim

@@ -1,0 +1,111 @@
+#include "sim/operators.h"
+
+#include "protocol/change_rules.h"
+
+namespace furrow::sim {
+namespace {
+
+// More than the largest skew of the hosts' clocks that a vote allows.
+constexpr Duration kKeyChangeLifetime = 3s;
+constexpr Duration kMaxRestartDelay = 300ms;
+constexpr Duration kReplacementTimeout = 30s;
+
+}  // namespace
+
+Operators::Operators(Cluster& cluster) : cluster_{cluster}, simulator_{cluster.get_simulator()} {
+  for (PeerIndex validator = 0; get_chain().is_validator(validator); ++validator)
+    signers_[get_chain().get_public_key(validator)] = &cluster.get_signer(validator);
+  cluster.add_observer(*this);
+}
+
+void Operators::observe_envelope(Host& /*host*/, const Envelope& envelope) {
+  if (find_message<GatewayInput, EpochStarted>(envelope) == nullptr) return;
+  simulator_.schedule_after(simulator_.get_random().draw_duration(0us, kMaxRestartDelay),
+                            [this] { restart_replaced_hosts(); });
+}
+
+bool Operators::has_current_key(const Host& host) const {
+  return host.get_signer().get_public_key() == get_chain().get_public_key(host.get_validator());
+}
+
+// The old process may be the only honest holder of the proof until a quorum has it.
+void Operators::restart_replaced_hosts() {
+  for (const auto& host : cluster_.get_hosts()) {
+    if (has_current_key(*host)) continue;
+    const PublicKey& key = get_chain().get_public_key(host->get_validator());
+    std::set<PeerIndex> informed_validators{host->get_validator()};
+    for (const auto& other : cluster_.get_hosts()) {
+      if (other->is_running() && other->get_known_key(host->get_validator()) == key)
+        informed_validators.insert(other->get_validator());
+    }
+    if (informed_validators.size() < get_chain().get_quorum_size()) continue;
+    simulator_.write_trace("host {} gets its new key", host->get_index());
+    ++cluster_.get_statistics().replaced_keys;
+    host->crash_process();
+    if (try_erase_disk && simulator_.get_random().draw_chance(50) && try_erase_disk(*host)) host->replace_disk({});
+    host->set_signer(*signers_.at(key));
+    host->start_process();
+  }
+}
+
+SignedChange Operators::sign_change(UpdateValidator update, bool is_sole, Duration lifetime) {
+  const Chain& chain = get_chain();
+  const auto sole_operator = is_sole ? std::optional{update.index} : std::nullopt;
+  const UnixTimeMs deadline_ms = kStartUnixTimeMs + (simulator_.get_time().time_since_epoch() + lifetime) / 1ms;
+  SignedChange signed_change{
+      {sole_operator, get_next_sequence(chain, sole_operator), deadline_ms, {std::move(update)}}};
+  std::vector<PublicKey> keys = list_new_keys(signed_change.change);
+  for (PeerIndex index = 0; index < static_cast<PeerIndex>(is_sole ? 1 : chain.get_quorum_size()); ++index)
+    keys.push_back(chain.get_public_key(sole_operator.value_or(index)));
+  const Hash digest = hash_change(chain.get_id(), signed_change.change);
+  for (const PublicKey& key : keys)
+    signed_change.signatures.push_back({key, signers_.at(key)->sign_message(digest.bytes)});
+  return signed_change;
+}
+
+SignedChange Operators::sign_key_change(PeerIndex validator, bool is_sole, Duration lifetime) {
+  const crypto::Signer& signer = cluster_.create_signer();
+  signers_[signer.get_public_key()] = &signer;
+  return sign_change({.index = validator, .public_key = signer.get_public_key()}, is_sole, lifetime);
+}
+
+void Operators::submit_change(Host& host, SignedChange signed_change) {
+  if (host.is_running()) host.get_outbox().send<ConsensusInput>(SubmitChange{std::move(signed_change)});
+}
+
+void Operators::start_changes(Duration interval) {
+  if (std::exchange(interval_, interval)) return;
+  simulator_.schedule_after(simulator_.get_random().draw_duration(0us, interval), [this] { submit_random_change(); });
+}
+
+void Operators::submit_random_change() {
+  if (!interval_) return;
+  Random& random = simulator_.get_random();
+  simulator_.schedule_after(random.draw_duration(0us, 2 * *interval_), [this] { submit_random_change(); });
+  const auto validator = static_cast<PeerIndex>(random.draw_below(get_chain().get_validator_count()));
+  SignedChange signed_change = sign_change({.index = validator, .address = "host:7400"}, random.draw_chance(30));
+  if (replaced_validator_ &&
+      get_chain().get_public_key(*replaced_validator_) == cluster_.get_chain().get_public_key(*replaced_validator_)) {
+    signed_change = sign_key_change(*replaced_validator_, random.draw_chance(50), kKeyChangeLifetime);
+    key_change_end_time_ = simulator_.get_time() + kKeyChangeLifetime;
+  }
+  if (!submitted_changes_.empty() && random.draw_chance(10)) signed_change = random.draw_element(submitted_changes_);
+  submitted_changes_.push_back(signed_change);
+  if (random.draw_chance(10)) signed_change.signatures.pop_back();
+  simulator_.write_trace("submit a change with sequence {}", signed_change.change.sequence);
+  submit_change(*random.draw_element(cluster_.get_hosts()), std::move(signed_change));
+}
+
+void Operators::replace_key_during(const std::function<void()>& run_phase) {
+  std::vector<Host*> hosts = cluster_.list_honest_hosts();
+  replaced_validator_ = simulator_.get_random().draw_element(hosts)->get_validator();
+  run_phase();
+  replaced_validator_.reset();
+  const UnixTimeMs end_time_ms = kStartUnixTimeMs + key_change_end_time_.time_since_epoch() / 1ms;
+  cluster_.expect_progress("the replacement of a key", kReplacementTimeout, [&] {
+    return cluster_.get_committed_time_ms() > end_time_ms &&
+           std::ranges::all_of(cluster_.get_hosts(), [&](const auto& host) { return has_current_key(*host); });
+  });
+}
+
+}  // namespace furrow::sim

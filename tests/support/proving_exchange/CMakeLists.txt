@@ -1,0 +1,1 @@
+furrow_add_library(proving_exchange DEPENDS furrow_exchange furrow_protocol furrow_test_keys)

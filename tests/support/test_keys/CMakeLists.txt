@@ -1,0 +1,1 @@
+furrow_add_library(test_keys DEPENDS furrow_crypto)
