@@ -1,1 +1,1 @@
-furrow_add_benchmark(exchange DEPENDS furrow_exchange furrow_workload)
+furrow_add_benchmark(exchange DEPENDS furrow_exchange furrow_workload furrow_test_keys)

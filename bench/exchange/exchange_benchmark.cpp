@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "exchange/exchange.h"
+#include "test_keys/test_keys.h"
 #include "workload/leveraged_positions.h"
 
 namespace furrow::exchange {
@@ -22,14 +23,8 @@ constexpr std::size_t kActionsPerCall = 2'048;
 constexpr std::int64_t kWarmUpActionCount = 2'000'000;
 constexpr std::int64_t kMeasuredActionCount = 4'000'000;
 
-PublicKey make_key(std::uint64_t number) {
-  PublicKey key;
-  std::memcpy(key.data(), &number, sizeof number);
-  return key;
-}
-
 ExchangeConfig make_config() {
-  ExchangeConfig config = make_default_config(kMarketCount, make_key(UINT64_MAX), {make_key(UINT64_MAX - 1)});
+  ExchangeConfig config = make_default_config(kMarketCount, make_test_key(UINT64_MAX), {make_test_key(UINT64_MAX - 1)});
   config.limits.max_orders_per_account = kMaxLimit;
   config.is_initial_price_tradable = true;
   config.allows_deposit_without_id = true;
@@ -43,6 +38,7 @@ struct BlockCost {
   double hashed_page_count = 0;
   double liquidation_count = 0;
   double rejection_count = 0;
+  double fired_count = 0;
 };
 
 // An exchange with the accounts and resting orders of a workload.
@@ -56,17 +52,17 @@ class LoadedExchange {
     std::vector<workload::AccountIndex> accounts = population_.list_accounts();
     std::ranges::shuffle(accounts, workload::Random{1});
     for (const workload::AccountIndex account : accounts) {
-      add_setup_request(config_.bridge_key, {Deposit{make_key(account), population_.get_deposit_amount(account)}});
+      add_setup_request(config_.bridge_key, {Deposit{make_test_key(account), population_.get_deposit_amount(account)}});
     }
     const std::vector<workload::LeveragedPosition> positions = plan_leveraged_positions(population_);
     for (workload::PlannedRequest& request : plan_counterparty_orders(population_, positions))
-      add_setup_request(make_key(request.account), std::move(request.actions));
+      add_setup_request(make_test_key(request.account), std::move(request.actions));
     for (const auto& [account, collateral, order] : positions) {
-      add_setup_request(config_.bridge_key, {Deposit{make_key(account), collateral}});
-      add_setup_request(make_key(account), {order});
+      add_setup_request(config_.bridge_key, {Deposit{make_test_key(account), collateral}});
+      add_setup_request(make_test_key(account), {order});
     }
     for (workload::PlannedRequest& request : generator_.generate_preload()) {
-      add_setup_request(make_key(request.account), std::move(request.actions));
+      add_setup_request(make_test_key(request.account), std::move(request.actions));
     }
     execute_block();
   }
@@ -82,7 +78,7 @@ class LoadedExchange {
       add_request(config_.oracle_keys[0], {generator_.generate_oracle_update(time_ms_)});
     while (action_count_ < action_count) {
       auto request = generator_.generate_request(time_ms_ + (action_count_ * interval_ms / action_count));
-      add_request(make_key(request.account), std::move(request.actions));
+      add_request(make_test_key(request.account), std::move(request.actions));
     }
     return execute_block(interval_ms);
   }
@@ -104,7 +100,7 @@ class LoadedExchange {
     }
     run_timed(cost, [&] {
       exchange_.end_block(events_);
-      cost.hashed_page_count = static_cast<double>(store_.seal_layer().hashed_pages.size());
+      cost.hashed_page_count = static_cast<double>(store_.seal_layer().pages.size());
       if (height_.value >= kBlocksInFlight) store_.promote_layer();
     });
     requests_.clear();
@@ -148,6 +144,7 @@ class LoadedExchange {
     for (const Event& event : events_) {
       cost.rejection_count += std::holds_alternative<ActionRejected>(event) ? 1 : 0;
       cost.liquidation_count += std::holds_alternative<AccountLiquidated>(event) ? 1 : 0;
+      cost.fired_count += std::holds_alternative<TriggerOrderFired>(event) ? 1 : 0;
     }
     events_.clear();
     event_end_offsets_.clear();
@@ -192,6 +189,8 @@ double measure_daily_load(benchmark::State& state, LoadedExchange& exchange, con
     const BlockCost cost = exchange.execute_flow_block(200, 10);
     times_ms.push_back(1'000 * cost.seconds);
     state.counters["liquidations"] += cost.liquidation_count;
+    state.counters["fired"] += cost.fired_count;
+    state.counters["firing_blocks"] += cost.fired_count > 0 ? 1 : 0;
   }
   std::ranges::sort(times_ms);
   const double total_ms = std::reduce(times_ms.begin(), times_ms.end());
@@ -215,6 +214,32 @@ void execute_daily_load(benchmark::State& state) {
   }
 }
 
+// The daily load while long positions in all markets have a stop-loss each, and then while a 3% drop fires them all.
+void fire_stop_losses(benchmark::State& state) {
+  constexpr std::uint64_t kMaker = 2 * kAccountCount;
+  constexpr Quantity kLots{100};
+  const auto order_count = static_cast<std::uint64_t>(state.range(0));
+  const PublicKey bridge_key = make_config().bridge_key;
+  LoadedExchange exchange{{kAccountCount, kOrderCount}, 1, 0};
+  exchange.add_setup_request(bridge_key, {Deposit{make_test_key(kMaker), 1'000'000'000'000'000}});
+  for (std::uint64_t number = 1; number <= order_count; ++number) {
+    const MarketId market{static_cast<std::uint16_t>(number % kMarketCount)};
+    const ExitOrder exit{TriggerKind::stop_loss, {static_cast<std::uint32_t>(98'000 + (number % 997))}, {1}};
+    exchange.add_setup_request(bridge_key, {Deposit{make_test_key(kMaker + number), 100'000'000}});
+    exchange.add_setup_request(make_test_key(kMaker),
+                               {PlaceOrder{market, Side::sell, {100'000}, kLots, {2 * number}},
+                                PlaceOrder{market, Side::buy, {96'900}, kLots, {(2 * number) + 1}}});
+    exchange.add_setup_request(make_test_key(kMaker + number),
+                               {PlaceBracketOrder{market, Side::buy, {}, {101'000}, kLots, {}, 0, {exit}}});
+  }
+  for (int count = 0; count < 400; ++count) exchange.execute_flow_block(5'000);
+  for ([[maybe_unused]] auto iteration : state) {
+    const double seconds = measure_daily_load(state, exchange, "before", 3'000);
+    exchange.set_price_ratio(0.97);
+    state.SetIterationTime(seconds + measure_daily_load(state, exchange, "crash", 400));
+  }
+}
+
 // The fixed cost of a block at 100 blocks a second, with full books.
 void execute_empty_block(benchmark::State& state) {
   LoadedExchange exchange{{kAccountCount, kOrderCount}, 1};
@@ -230,10 +255,12 @@ void move_prices_with_dust_positions(benchmark::State& state) {
   const auto account_count = static_cast<std::uint64_t>(state.range(0));
   LoadedExchange exchange{{1, 0}, 1, 0};
   for (std::uint64_t number = 0; number < account_count; ++number) {
-    exchange.add_setup_request(make_config().bridge_key, {Deposit{make_key(kFirstKeyNumber + number), kCollateral}});
+    exchange.add_setup_request(make_config().bridge_key,
+                               {Deposit{make_test_key(kFirstKeyNumber + number), kCollateral}});
     for (MarketId market; market.value < kMarketCount; ++market.value) {
-      exchange.add_setup_request(make_key(0), {PlaceOrder{market, Side::buy, {100'000}, {1}}});
-      exchange.add_setup_request(make_key(kFirstKeyNumber + number), {PlaceOrder{market, Side::sell, {100'000}, {1}}});
+      exchange.add_setup_request(make_test_key(0), {PlaceOrder{market, Side::buy, {100'000}, {1}}});
+      exchange.add_setup_request(make_test_key(kFirstKeyNumber + number),
+                                 {PlaceOrder{market, Side::sell, {100'000}, {1}}});
     }
   }
   exchange.execute_block();
@@ -253,7 +280,7 @@ void move_prices_with_dust_positions(benchmark::State& state) {
 void cancel_all_of_busiest_account(benchmark::State& state) {
   LoadedExchange exchange{{kAccountCount, kOrderCount}, 1};
   for (int count = 0; count < 10; ++count) exchange.execute_flow_block(100'000);
-  exchange.add_setup_request(make_key(0), {CancelAll{}});
+  exchange.add_setup_request(make_test_key(0), {CancelAll{}});
   for ([[maybe_unused]] auto iteration : state) state.SetIterationTime(exchange.execute_block().seconds);
 }
 
@@ -269,7 +296,7 @@ const ExchangeReader& get_loaded_reader() {
 template <typename Query>
 void run_query(benchmark::State& state, Query query) {
   const ExchangeReader& reader = get_loaded_reader();
-  const AccountId busiest_account = reader.find_account_id(make_key(0)).value();
+  const AccountId busiest_account = reader.find_account_id(make_test_key(0)).value();
   workload::Random random{1};
   for ([[maybe_unused]] auto iteration : state) {
     benchmark::DoNotOptimize(query(reader, busiest_account, static_cast<std::uint32_t>(random() % kAccountCount)));
@@ -296,7 +323,7 @@ void run_query(benchmark::State& state, Query query) {
   };
   using Reader = const ExchangeReader&;
   register_query("query/random_account_by_key", [](Reader reader, AccountId, std::uint32_t number) {
-    return reader.find_account(reader.find_account_id(make_key(number)).value());
+    return reader.find_account(reader.find_account_id(make_test_key(number)).value());
   });
   register_query("query/account_with_400_positions",
                  [](Reader reader, AccountId id, std::uint32_t) { return reader.find_account(id); });
@@ -320,6 +347,7 @@ BENCHMARK(move_prices_with_dust_positions)
     ->Iterations(1'000)
     ->UseManualTime()
     ->Unit(benchmark::kMillisecond);
+BENCHMARK(fire_stop_losses)->Arg(0)->Arg(100'000)->Iterations(1)->UseManualTime()->Unit(benchmark::kMillisecond);
 BENCHMARK(cancel_all_of_busiest_account)->Iterations(4)->UseManualTime()->Unit(benchmark::kMillisecond);
 BENCHMARK(execute_daily_load)
     ->ArgName("moving_prices")

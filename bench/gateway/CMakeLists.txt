@@ -1,1 +1,5 @@
 furrow_add_benchmark(gateway DEPENDS furrow_gateway)
+
+add_executable(measure_subscribers measure_subscribers.cpp)
+set_target_properties(measure_subscribers PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+target_link_libraries(measure_subscribers PRIVATE furrow_client)
