@@ -32,6 +32,9 @@ paths:
       parameters:
         - {name: request_id, in: path, required: true, schema: {$ref: '#/components/schemas/bytes24'}}
         - {name: wait, in: query, schema: {type: boolean, default: false}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
       responses:
         '200':
           description: The request is committed or expired, or its status is unknown
@@ -42,12 +45,119 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/AcceptedFrame'}}
         default: {$ref: '#/components/responses/Refused'}
+  /v1/proofs/accounts/{key}:
+    get:
+      operationId: proveAccount
+      summary: The proof of an account or of its absence
+      parameters:
+        - {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/bytes32'}}
+        - {name: include_orders, in: query, schema: {type: boolean, default: false}}
+        - $ref: '#/components/parameters/known_height'
+        - $ref: '#/components/parameters/part_index'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
+      responses:
+        '200': {$ref: '#/components/responses/State'}
+        default: {$ref: '#/components/responses/Refused'}
+  /v1/proofs/accounts/{key}/orders/{client_order_id}:
+    get:
+      operationId: proveClientOrder
+      summary: The proof of an open order, by its client order id
+      parameters:
+        - {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/bytes32'}}
+        - {name: client_order_id, in: path, required: true, schema: {$ref: '#/components/schemas/u64'}}
+        - $ref: '#/components/parameters/known_height'
+        - $ref: '#/components/parameters/part_index'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
+      responses:
+        '200': {$ref: '#/components/responses/State'}
+        default: {$ref: '#/components/responses/Refused'}
+  /v1/proofs/orders/{order_id}:
+    get:
+      operationId: proveOrder
+      summary: The proof of an open order, by its order id
+      parameters:
+        - {name: order_id, in: path, required: true, schema: {$ref: '#/components/schemas/u64'}}
+        - $ref: '#/components/parameters/known_height'
+        - $ref: '#/components/parameters/part_index'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
+      responses:
+        '200': {$ref: '#/components/responses/State'}
+        default: {$ref: '#/components/responses/Refused'}
+  /v1/proofs/markets:
+    get:
+      operationId: proveMarkets
+      summary: The proof of each market's prices and status
+      parameters:
+        - $ref: '#/components/parameters/known_height'
+        - $ref: '#/components/parameters/part_index'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
+      responses:
+        '200': {$ref: '#/components/responses/State'}
+        default: {$ref: '#/components/responses/Refused'}
+  /v1/proofs/markets/{market}:
+    get:
+      operationId: proveMarket
+      summary: The proof of one market's prices and status
+      parameters:
+        - {name: market, in: path, required: true, schema: {$ref: '#/components/schemas/u16'}}
+        - $ref: '#/components/parameters/known_height'
+        - $ref: '#/components/parameters/part_index'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
+      responses:
+        '200': {$ref: '#/components/responses/State'}
+        default: {$ref: '#/components/responses/Refused'}
+  /v1/proofs/markets/{market}/book:
+    get:
+      operationId: proveBook
+      summary: The proof of a market's best 24 price levels
+      parameters:
+        - {name: market, in: path, required: true, schema: {$ref: '#/components/schemas/u16'}}
+        - $ref: '#/components/parameters/known_height'
+        - $ref: '#/components/parameters/part_index'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
+      responses:
+        '200': {$ref: '#/components/responses/State'}
+        default: {$ref: '#/components/responses/Refused'}
+  /v1/proofs/totals:
+    get:
+      operationId: proveTotals
+      summary: The proof of the exchange's totals
+      parameters:
+        - $ref: '#/components/parameters/known_height'
+        - $ref: '#/components/parameters/part_index'
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
+      responses:
+        '200': {$ref: '#/components/responses/State'}
+        default: {$ref: '#/components/responses/Refused'}
   /v1/markets:
     get:
       operationId: listMarkets
       summary: Each market's parameters and mark price
       parameters:
-        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
       responses:
         '200':
           description: Success
@@ -60,7 +170,9 @@ paths:
       summary: One market's parameters and prices
       parameters:
         - {name: market, in: path, required: true, schema: {$ref: '#/components/schemas/u16'}}
-        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
       responses:
         '200':
           description: Success
@@ -74,7 +186,9 @@ paths:
       parameters:
         - {name: market, in: path, required: true, schema: {$ref: '#/components/schemas/u16'}}
         - {name: depth, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
-        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
       responses:
         '200':
           description: Success
@@ -91,7 +205,9 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: proofs, in: query, schema: {type: boolean, default: false}}
         - {name: events, in: query, schema: {type: boolean, default: true}}
-        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
       responses:
         '200':
           description: Success
@@ -108,7 +224,9 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: proofs, in: query, schema: {type: boolean, default: false}}
         - {name: events, in: query, schema: {type: boolean, default: true}}
-        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
       responses:
         '200':
           description: Success
@@ -125,7 +243,9 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: proofs, in: query, schema: {type: boolean, default: false}}
         - {name: events, in: query, schema: {type: boolean, default: true}}
-        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
       responses:
         '200':
           description: Success
@@ -138,7 +258,9 @@ paths:
       summary: An account, by its owner key
       parameters:
         - {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/bytes32'}}
-        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
       responses:
         '200':
           description: Success
@@ -151,7 +273,9 @@ paths:
       summary: An account's positions
       parameters:
         - {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/bytes32'}}
-        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
       responses:
         '200':
           description: Success
@@ -166,7 +290,9 @@ paths:
         - {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/bytes32'}}
         - {name: cursor, in: query, schema: {$ref: '#/components/schemas/u64'}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
-        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
       responses:
         '200':
           description: Success
@@ -181,7 +307,9 @@ paths:
         - {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/bytes32'}}
         - {name: client_order_id, in: path, required: true, schema: {$ref: '#/components/schemas/u64'}}
         - {name: proofs, in: query, schema: {type: boolean, default: false}}
-        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
       responses:
         '200':
           description: Success
@@ -198,12 +326,161 @@ paths:
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: proofs, in: query, schema: {type: boolean, default: false}}
         - {name: events, in: query, schema: {type: boolean, default: true}}
-        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
       responses:
         '200':
           description: Success
           content:
             application/json: {schema: {$ref: '#/components/schemas/FillPage'}}
+        default: {$ref: '#/components/responses/Refused'}
+  /v1/markets/{market}/candles:
+    get:
+      operationId: listCandles
+      summary: The candles of the last `limit` intervals of a range, ascending
+      parameters:
+        - {name: market, in: path, required: true, schema: {$ref: '#/components/schemas/u16'}}
+        - {name: interval, in: query, schema: {$ref: '#/components/schemas/CandleInterval'}}
+        - {name: start_ms, in: query, schema: {$ref: '#/components/schemas/u64'}}
+        - {name: end_ms, in: query, schema: {$ref: '#/components/schemas/u64'}}
+        - {name: cursor, in: query, schema: {$ref: '#/components/schemas/u64'}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 500}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/CandlePage'}}
+        default: {$ref: '#/components/responses/Refused'}
+  /v1/tickers:
+    get:
+      operationId: listTickers
+      summary: Each market's prices and 24-hour figures
+      parameters:
+        - {name: market, in: query, schema: {$ref: '#/components/schemas/u16'}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/TickerList'}}
+        default: {$ref: '#/components/responses/Refused'}
+  /v1/accounts/{key}/ledger:
+    get:
+      operationId: listLedgerEntries
+      summary: A page of the changes of an account's collateral, the latest first
+      parameters:
+        - {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/bytes32'}}
+        - {name: market, in: query, schema: {$ref: '#/components/schemas/u16'}}
+        - {name: start_ms, in: query, schema: {$ref: '#/components/schemas/u64'}}
+        - {name: end_ms, in: query, schema: {$ref: '#/components/schemas/u64'}}
+        - {name: cursor, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/LedgerPage'}}
+        default: {$ref: '#/components/responses/Refused'}
+  /v1/accounts/{key}/funding:
+    get:
+      operationId: listFundingPayments
+      summary: A page of an account's funding by position and interval, the latest first
+      parameters:
+        - {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/bytes32'}}
+        - {name: market, in: query, schema: {$ref: '#/components/schemas/u16'}}
+        - {name: start_ms, in: query, schema: {$ref: '#/components/schemas/u64'}}
+        - {name: end_ms, in: query, schema: {$ref: '#/components/schemas/u64'}}
+        - {name: cursor, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/FundingPage'}}
+        default: {$ref: '#/components/responses/Refused'}
+  /v1/accounts/{key}/order-history:
+    get:
+      operationId: listOrderHistory
+      summary: A page of an account's open and closed orders, the latest first
+      parameters:
+        - {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/bytes32'}}
+        - {name: market, in: query, schema: {$ref: '#/components/schemas/u16'}}
+        - {name: start_ms, in: query, schema: {$ref: '#/components/schemas/u64'}}
+        - {name: end_ms, in: query, schema: {$ref: '#/components/schemas/u64'}}
+        - {name: cursor, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/OrderHistoryPage'}}
+        default: {$ref: '#/components/responses/Refused'}
+  /v1/accounts/{key}/trigger-history:
+    get:
+      operationId: listTriggerHistory
+      summary: A page of an account's fired and cancelled trigger orders, the latest first
+      parameters:
+        - {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/bytes32'}}
+        - {name: market, in: query, schema: {$ref: '#/components/schemas/u16'}}
+        - {name: start_ms, in: query, schema: {$ref: '#/components/schemas/u64'}}
+        - {name: end_ms, in: query, schema: {$ref: '#/components/schemas/u64'}}
+        - {name: cursor, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/TriggerHistoryPage'}}
+        default: {$ref: '#/components/responses/Refused'}
+  /v1/account-ids/{id}:
+    get:
+      operationId: getAccountOwner
+      summary: The owner key of an account id
+      parameters:
+        - {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/u32'}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/AccountOwner'}}
+        default: {$ref: '#/components/responses/Refused'}
+  /v1/blocks/{height}/requests/{request_id}:
+    get:
+      operationId: getBlockRequest
+      summary: The body of one request of a block
+      parameters:
+        - {name: height, in: path, required: true, schema: {$ref: '#/components/schemas/u64'}}
+        - {name: request_id, in: path, required: true, schema: {$ref: '#/components/schemas/bytes24'}}
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/BlockRequest'}}
         default: {$ref: '#/components/responses/Refused'}
   /v1/orders/{order_id}:
     get:
@@ -212,7 +489,9 @@ paths:
       parameters:
         - {name: order_id, in: path, required: true, schema: {$ref: '#/components/schemas/u64'}}
         - {name: proofs, in: query, schema: {type: boolean, default: false}}
-        - {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
       responses:
         '200':
           description: Success
@@ -225,6 +504,9 @@ paths:
       summary: The block id and state hash of a committed height
       parameters:
         - {name: height, in: path, required: true, schema: {$ref: '#/components/schemas/u64'}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
       responses:
         '200':
           description: Success
@@ -236,8 +518,12 @@ paths:
       operationId: getBlockRequests
       summary: A block and its batches
       parameters:
+        - {name: or_next, in: query, schema: {type: boolean, default: false}}
         - {name: height, in: path, required: true, schema: {$ref: '#/components/schemas/u64'}}
-        - {name: format, in: query, schema: {enum: [json, binary], default: json}}
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
       responses:
         '200':
           description: Success
@@ -250,10 +536,14 @@ paths:
       operationId: getBlockResults
       summary: A block's result pages
       parameters:
+        - {name: or_next, in: query, schema: {type: boolean, default: false}}
         - {name: height, in: path, required: true, schema: {$ref: '#/components/schemas/u64'}}
-        - {name: format, in: query, schema: {enum: [json, binary], default: json}}
+        - $ref: '#/components/parameters/format'
         - {name: cursor, in: query, schema: {$ref: '#/components/schemas/u32'}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
       responses:
         '200':
           description: Success
@@ -266,8 +556,12 @@ paths:
       operationId: getBlockFinality
       summary: The proof that a block is committed
       parameters:
+        - {name: or_next, in: query, schema: {type: boolean, default: false}}
         - {name: height, in: path, required: true, schema: {$ref: '#/components/schemas/u64'}}
-        - {name: format, in: query, schema: {enum: [json, binary], default: json}}
+        - $ref: '#/components/parameters/format'
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
       responses:
         '200':
           description: Success
@@ -279,6 +573,10 @@ paths:
     get:
       operationId: getStatus
       summary: The validator's heights and condition
+      parameters:
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
       responses:
         '200':
           description: Success
@@ -289,6 +587,10 @@ paths:
     get:
       operationId: getFinality
       summary: The proof of the latest committed block
+      parameters:
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
       responses:
         '200':
           description: Success
@@ -325,6 +627,37 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/EquivocationList'}}
         default: {$ref: '#/components/responses/Refused'}
+  /v1/epochs:
+    get:
+      operationId: listEpochs
+      summary: The current validators, and the proofs that end the epoch `from` and later ones
+      parameters:
+        - {name: from, in: query, schema: {$ref: '#/components/schemas/u64'}}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/EpochPage'}}
+        default: {$ref: '#/components/responses/Refused'}
+  /v1/changes:
+    post:
+      operationId: submitChange
+      summary: Submit a signed change of the chain's configuration
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/SignedChange'}}}
+      responses:
+        '202':
+          description: The change is valid, and waits for a closing block
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [change_id]
+                properties:
+                  change_id: {$ref: '#/components/schemas/bytes32'}
+        default: {$ref: '#/components/responses/Refused'}
   /livez:
     get:
       operationId: checkLiveness
@@ -354,7 +687,19 @@ paths:
             application/json: {schema: {$ref: '#/components/schemas/HealthReport'}}
         default: {$ref: '#/components/responses/Refused'}
 components:
+  parameters:
+    min_height: {name: min_height, in: query, schema: {$ref: '#/components/schemas/u64'}}
+    latest: {name: latest, in: query, schema: {type: boolean, default: false}}
+    allow_stalled: {name: allow_stalled, in: query, schema: {type: boolean, default: false}}
+    known_height: {name: known_height, in: query, schema: {$ref: '#/components/schemas/u64'}}
+    part_index: {name: part_index, in: query, schema: {$ref: '#/components/schemas/u32'}}
+    format: {name: format, in: query, schema: {enum: [json, binary], default: json}}
   responses:
+    State:
+      description: One part of a state proof
+      content:
+        application/json: {schema: {$ref: '#/components/schemas/StateFrame'}}
+        application/octet-stream: {}
     Refused:
       description: An error. api.md lists each code with its HTTP status.
       content:
@@ -372,15 +717,18 @@ components:
     bytes64: {type: string, pattern: '^[0-9a-fA-F]{128}$'}
     Side:
       enum: [buy, sell]
+    TriggerKind:
+      enum: [stop_loss, take_profit]
     TimeInForce:
       enum: [good_till_cancel, immediate_or_cancel, fill_or_kill, post_only]
     CancelReason:
       enum: [requested, replaced, cancel_all, expired, self_trade, reduce_only, liquidation, insufficient_margin,
-        price_outside_band, market_stale, match_limit, below_min_notional, open_interest_limit]
+        price_outside_band, market_stale, match_limit, below_min_notional, open_interest_limit, trade_key_loss_limit,
+        order_limit, entry_ended, exit_fired, market_delisted]
     FillKind:
       enum: [trade, liquidation, deleverage]
     MarketStatus:
-      enum: [active, stale, mark_lagging, disputed]
+      enum: [active, stale, mark_lagging, disputed, halted, delisted]
     RejectReason:
       enum: [too_many_actions, unknown_account, unauthorized, rate_limited, unknown_market, invalid_price,
         invalid_quantity, invalid_time, invalid_amount, duplicate_client_order_id, already_cancelled,
@@ -388,11 +736,12 @@ components:
         insufficient_margin, account_order_limit, exchange_order_limit, open_interest_limit, account_limit,
         trade_key_limit, duplicate_trade_key, unknown_trade_key, self_transfer, too_many_prices, position_limit,
         market_stale, price_outside_band, duplicate_deposit, withdrawals_suspended, deposit_below_entry_fee,
-        below_min_notional]
+        below_min_notional, invalid_recipient, unknown_recipient, invalid_destination, invalid_slippage, invalid_exits,
+        trigger_price_reached, trigger_order_limit, is_trigger_order, market_halted, market_delisted]
     ErrorCode:
       enum: [no_quorum, consensus_stalled, recovering, syncing, disk_full, overloaded, rate_limited, malformed,
         too_large, invalid_signature, expiry_too_soon, expiry_too_late, unknown_account, not_found, history_unavailable,
-        slow_reader, too_many_subscriptions, clock_skew]
+        slow_reader, too_many_subscriptions, clock_skew, superseded]
     CommitRule:
       enum: [three_chain, two_chain]
     BlockStage:
@@ -414,6 +763,13 @@ components:
         - $ref: '#/components/schemas/CancelAllInMarket'
         - $ref: '#/components/schemas/DepositOnce'
         - $ref: '#/components/schemas/FundInsurance'
+        - $ref: '#/components/schemas/Sequence'
+        - $ref: '#/components/schemas/SetTradeKeyLossLimit'
+        - $ref: '#/components/schemas/TransferToExistingAccount'
+        - $ref: '#/components/schemas/WithdrawTo'
+        - $ref: '#/components/schemas/PlaceTriggerOrder'
+        - $ref: '#/components/schemas/PlaceBracketOrder'
+        - $ref: '#/components/schemas/CancelTriggerOrder'
     Event:
       oneOf:
         - $ref: '#/components/schemas/OrderPlaced'
@@ -438,12 +794,26 @@ components:
         - $ref: '#/components/schemas/EntryFeePaid'
         - $ref: '#/components/schemas/InsuranceFunded'
         - $ref: '#/components/schemas/MarketStatusChanged'
+        - $ref: '#/components/schemas/SessionAdvanced'
+        - $ref: '#/components/schemas/MarketStreamAdvanced'
+        - $ref: '#/components/schemas/TradeKeyLossLimitSet'
+        - $ref: '#/components/schemas/WithdrawalRecorded'
+        - $ref: '#/components/schemas/DepositRecorded'
+        - $ref: '#/components/schemas/TriggerOrderPlaced'
+        - $ref: '#/components/schemas/TriggerOrderResized'
+        - $ref: '#/components/schemas/TriggerOrderCancelled'
+        - $ref: '#/components/schemas/TriggerOrderFired'
+        - $ref: '#/components/schemas/DepositApproved'
     Stream:
       oneOf:
         - $ref: '#/components/schemas/AccountStream'
         - $ref: '#/components/schemas/BookStream'
         - $ref: '#/components/schemas/TradeStream'
         - $ref: '#/components/schemas/PriceStream'
+        - $ref: '#/components/schemas/StateStream'
+        - $ref: '#/components/schemas/CandleStream'
+        - $ref: '#/components/schemas/BlockStream'
+        - $ref: '#/components/schemas/WithdrawalStream'
     ClientFrame:
       oneOf:
         - $ref: '#/components/schemas/SubmitFrame'
@@ -465,6 +835,8 @@ components:
         - $ref: '#/components/schemas/PendingStreamFrame'
         - $ref: '#/components/schemas/UnsubscribedFrame'
         - $ref: '#/components/schemas/FinalityFrame'
+        - $ref: '#/components/schemas/StateFrame'
+        - $ref: '#/components/schemas/CandleFrame'
     SignedStatement:
       oneOf:
         - $ref: '#/components/schemas/SignedBlockId'
@@ -543,6 +915,59 @@ components:
       properties:
         type: {const: withdraw}
         amount: {$ref: '#/components/schemas/i64'}
+    WithdrawTo:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: withdraw_to}
+        amount: {$ref: '#/components/schemas/i64'}
+        destination: {$ref: '#/components/schemas/bytes'}
+    PlaceTriggerOrder:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: place_trigger_order}
+        market: {$ref: '#/components/schemas/u16'}
+        side: {$ref: '#/components/schemas/Side'}
+        kind: {$ref: '#/components/schemas/TriggerKind'}
+        trigger_price: {$ref: '#/components/schemas/u32'}
+        client_order_id: {$ref: '#/components/schemas/u64'}
+        quantity: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+        limit_price: {oneOf: [{$ref: '#/components/schemas/u32'}, {type: 'null'}]}
+        max_slippage_ppm: {$ref: '#/components/schemas/u32'}
+        is_reduce_only: {type: boolean}
+    CancelTriggerOrder:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: cancel_trigger_order}
+        client_order_id: {$ref: '#/components/schemas/u64'}
+    ExitOrder:
+      type: object
+      additionalProperties: false
+      properties:
+        kind: {$ref: '#/components/schemas/TriggerKind'}
+        trigger_price: {$ref: '#/components/schemas/u32'}
+        client_order_id: {$ref: '#/components/schemas/u64'}
+        limit_price: {oneOf: [{$ref: '#/components/schemas/u32'}, {type: 'null'}]}
+        max_slippage_ppm: {$ref: '#/components/schemas/u32'}
+    PlaceBracketOrder:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: place_bracket_order}
+        market: {$ref: '#/components/schemas/u16'}
+        side: {$ref: '#/components/schemas/Side'}
+        price: {$ref: '#/components/schemas/u32'}
+        quantity: {$ref: '#/components/schemas/u64'}
+        client_order_id: {$ref: '#/components/schemas/u64'}
+        exits: {type: array, items: {$ref: '#/components/schemas/ExitOrder'}}
+        time_in_force: {$ref: '#/components/schemas/TimeInForce'}
+        good_till_ms: {$ref: '#/components/schemas/u64'}
     Transfer:
       type: object
       additionalProperties: false
@@ -602,6 +1027,29 @@ components:
       properties:
         type: {const: fund_insurance}
         amount: {$ref: '#/components/schemas/i64'}
+    SetTradeKeyLossLimit:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: set_trade_key_loss_limit}
+        loss_limit_ppm: {$ref: '#/components/schemas/u32'}
+    TransferToExistingAccount:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: transfer_to_existing_account}
+        recipient: {$ref: '#/components/schemas/bytes32'}
+        amount: {$ref: '#/components/schemas/i64'}
+    Sequence:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: sequence}
+        number: {$ref: '#/components/schemas/u64'}
+        after: {$ref: '#/components/schemas/u64'}
     RequestBody:
       type: object
       additionalProperties: false
@@ -874,6 +1322,101 @@ components:
         action_index: {$ref: '#/components/schemas/u16'}
         account: {$ref: '#/components/schemas/AccountStamp'}
         amount: {$ref: '#/components/schemas/i64'}
+    TradeKeyLossLimitSet:
+      type: object
+      additionalProperties: false
+      required: [type, account, action_index, loss_limit_ppm]
+      properties:
+        type: {const: trade_key_loss_limit_set}
+        account: {$ref: '#/components/schemas/AccountStamp'}
+        action_index: {$ref: '#/components/schemas/u16'}
+        loss_limit_ppm: {$ref: '#/components/schemas/u32'}
+    WithdrawalRecorded:
+      type: object
+      additionalProperties: false
+      required: [type, withdrawal_id, owner, destination, amount, account_id, account_sequence]
+      properties:
+        type: {const: withdrawal_recorded}
+        withdrawal_id: {$ref: '#/components/schemas/u64'}
+        owner: {$ref: '#/components/schemas/bytes32'}
+        destination: {$ref: '#/components/schemas/bytes'}
+        amount: {$ref: '#/components/schemas/i64'}
+        account_id: {$ref: '#/components/schemas/u32'}
+        account_sequence: {$ref: '#/components/schemas/u64'}
+    DepositRecorded:
+      type: object
+      additionalProperties: false
+      required: [type, deposit_id, owner, amount, account_id, account_sequence]
+      properties:
+        type: {const: deposit_recorded}
+        deposit_id: {$ref: '#/components/schemas/u64'}
+        owner: {$ref: '#/components/schemas/bytes32'}
+        amount: {$ref: '#/components/schemas/i64'}
+        account_id: {$ref: '#/components/schemas/u32'}
+        account_sequence: {$ref: '#/components/schemas/u64'}
+    TriggerOrderInfo:
+      type: object
+      additionalProperties: false
+      required: [trigger_id, client_order_id, market, side, kind, trigger_price, quantity, limit_price,
+        max_slippage_ppm, is_reduce_only, entry_client_order_id]
+      properties:
+        trigger_id: {$ref: '#/components/schemas/u64'}
+        client_order_id: {$ref: '#/components/schemas/u64'}
+        market: {$ref: '#/components/schemas/u16'}
+        side: {$ref: '#/components/schemas/Side'}
+        kind: {$ref: '#/components/schemas/TriggerKind'}
+        trigger_price: {$ref: '#/components/schemas/u32'}
+        quantity: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+        limit_price: {oneOf: [{$ref: '#/components/schemas/u32'}, {type: 'null'}]}
+        max_slippage_ppm: {$ref: '#/components/schemas/u32'}
+        is_reduce_only: {type: boolean}
+        entry_client_order_id: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+    TriggerOrderPlaced:
+      type: object
+      additionalProperties: false
+      required: [type, account, action_index, order]
+      properties:
+        type: {const: trigger_order_placed}
+        account: {$ref: '#/components/schemas/AccountStamp'}
+        action_index: {oneOf: [{$ref: '#/components/schemas/u16'}, {type: 'null'}]}
+        order: {$ref: '#/components/schemas/TriggerOrderInfo'}
+    TriggerOrderResized:
+      type: object
+      additionalProperties: false
+      required: [type, account, order]
+      properties:
+        type: {const: trigger_order_resized}
+        account: {$ref: '#/components/schemas/AccountStamp'}
+        order: {$ref: '#/components/schemas/TriggerOrderInfo'}
+    TriggerOrderCancelled:
+      type: object
+      additionalProperties: false
+      required: [type, account, action_index, order, reason]
+      properties:
+        type: {const: trigger_order_cancelled}
+        account: {$ref: '#/components/schemas/AccountStamp'}
+        action_index: {oneOf: [{$ref: '#/components/schemas/u16'}, {type: 'null'}]}
+        order: {$ref: '#/components/schemas/TriggerOrderInfo'}
+        reason: {$ref: '#/components/schemas/CancelReason'}
+    TriggerOrderFired:
+      type: object
+      additionalProperties: false
+      required: [type, account, order, mark_price, rejection]
+      properties:
+        type: {const: trigger_order_fired}
+        account: {$ref: '#/components/schemas/AccountStamp'}
+        order: {$ref: '#/components/schemas/TriggerOrderInfo'}
+        mark_price: {$ref: '#/components/schemas/u32'}
+        rejection: {oneOf: [{$ref: '#/components/schemas/RejectReason'}, {type: 'null'}]}
+    DepositApproved:
+      type: object
+      additionalProperties: false
+      required: [type, action_index, deposit_id, approval_count]
+      properties:
+        type: {const: deposit_approved}
+        action_index: {$ref: '#/components/schemas/u16'}
+        deposit_id: {$ref: '#/components/schemas/u64'}
+        approval_count: {$ref: '#/components/schemas/u8'}
     MarketStatusChanged:
       type: object
       additionalProperties: false
@@ -883,6 +1426,23 @@ components:
         market: {$ref: '#/components/schemas/u16'}
         status: {$ref: '#/components/schemas/MarketStatus'}
         oracle_price: {$ref: '#/components/schemas/u32'}
+    SessionAdvanced:
+      type: object
+      additionalProperties: false
+      required: [type, previous_number]
+      properties:
+        type: {const: session_advanced}
+        previous_number: {$ref: '#/components/schemas/u64'}
+    MarketStreamAdvanced:
+      type: object
+      additionalProperties: false
+      required: [type, kind, market, event_count, previous_height]
+      properties:
+        type: {const: market_stream_advanced}
+        kind: {enum: [trades, prices]}
+        market: {oneOf: [{$ref: '#/components/schemas/u16'}, {type: 'null'}]}
+        event_count: {$ref: '#/components/schemas/u32'}
+        previous_height: {$ref: '#/components/schemas/u64'}
     ExecutionHeader:
       type: object
       additionalProperties: false
@@ -961,7 +1521,7 @@ components:
     BlockContent:
       type: object
       additionalProperties: false
-      required: [rules_version, height, time_ms, proposer, parent_height, parent_id, batches, successor, self_demotion_term_count]
+      required: [rules_version, height, time_ms, proposer, parent_height, parent_id, batches, successor, self_demotion_term_count, epoch_end]
       properties:
         rules_version: {$ref: '#/components/schemas/u32'}
         height: {$ref: '#/components/schemas/u64'}
@@ -972,6 +1532,116 @@ components:
         batches: {type: array, items: {$ref: '#/components/schemas/BatchReference'}}
         successor: {oneOf: [{$ref: '#/components/schemas/u16'}, {type: 'null'}]}
         self_demotion_term_count: {$ref: '#/components/schemas/u32'}
+        epoch_end: {oneOf: [{$ref: '#/components/schemas/EpochEnd'}, {type: 'null'}]}
+    UpdateValidator:
+      type: object
+      additionalProperties: false
+      required: [type, index]
+      properties:
+        type: {const: update_validator}
+        index: {$ref: '#/components/schemas/u16'}
+        name: {type: [string, 'null']}
+        public_key: {oneOf: [{$ref: '#/components/schemas/bytes32'}, {type: 'null'}]}
+        operator_key: {oneOf: [{$ref: '#/components/schemas/bytes32'}, {type: 'null'}]}
+        address: {type: [string, 'null']}
+    MarketUpdate:
+      type: object
+      additionalProperties: false
+      required: [symbol]
+      properties:
+        symbol: {type: string}
+        is_halted: {type: [boolean, 'null']}
+        delisting_time_ms: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+        initial_margin_ppm: {oneOf: [{$ref: '#/components/schemas/i32'}, {type: 'null'}]}
+        maintenance_margin_ppm: {oneOf: [{$ref: '#/components/schemas/i32'}, {type: 'null'}]}
+        maker_fee_ppm: {oneOf: [{$ref: '#/components/schemas/i32'}, {type: 'null'}]}
+        taker_fee_ppm: {oneOf: [{$ref: '#/components/schemas/i32'}, {type: 'null'}]}
+        liquidation_fee_ppm: {oneOf: [{$ref: '#/components/schemas/i32'}, {type: 'null'}]}
+        max_funding_rate_ppm: {oneOf: [{$ref: '#/components/schemas/i32'}, {type: 'null'}]}
+        price_band_ppm: {oneOf: [{$ref: '#/components/schemas/i32'}, {type: 'null'}]}
+        impact_notional_micros: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+        max_open_interest: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+        oracle_tolerance_ppm: {oneOf: [{$ref: '#/components/schemas/i32'}, {type: 'null'}]}
+    UpdateExchange:
+      type: object
+      additionalProperties: false
+      required: [type, add_markets, update_markets, add_oracle_keys, remove_oracle_keys, add_bridge_keys,
+        remove_bridge_keys]
+      properties:
+        type: {const: update_exchange}
+        add_markets: {type: array, items: {$ref: '#/components/schemas/MarketConfig'}}
+        update_markets: {type: array, items: {$ref: '#/components/schemas/MarketUpdate'}}
+        add_oracle_keys: {type: array, items: {$ref: '#/components/schemas/bytes32'}}
+        remove_oracle_keys: {type: array, items: {$ref: '#/components/schemas/bytes32'}}
+        add_bridge_keys: {type: array, items: {$ref: '#/components/schemas/bytes32'}}
+        remove_bridge_keys: {type: array, items: {$ref: '#/components/schemas/bytes32'}}
+        bridge_threshold: {oneOf: [{$ref: '#/components/schemas/u8'}, {type: 'null'}]}
+        deposit_id_floor: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+    ChangeOperation:
+      oneOf:
+        - {$ref: '#/components/schemas/UpdateValidator'}
+        - {$ref: '#/components/schemas/UpdateExchange'}
+    Change:
+      type: object
+      additionalProperties: false
+      required: [sequence, deadline_ms, operations]
+      properties:
+        sole_operator: {oneOf: [{$ref: '#/components/schemas/u16'}, {type: 'null'}]}
+        sequence: {$ref: '#/components/schemas/u64'}
+        deadline_ms: {$ref: '#/components/schemas/u64'}
+        operations: {type: array, items: {$ref: '#/components/schemas/ChangeOperation'}}
+    ChangeSignature:
+      type: object
+      additionalProperties: false
+      required: [public_key, signature]
+      properties:
+        public_key: {$ref: '#/components/schemas/bytes32'}
+        signature: {$ref: '#/components/schemas/bytes64'}
+    SignedChange:
+      type: object
+      additionalProperties: false
+      required: [change, signatures]
+      properties:
+        change: {$ref: '#/components/schemas/Change'}
+        signatures: {type: array, items: {$ref: '#/components/schemas/ChangeSignature'}}
+    EpochValidator:
+      type: object
+      additionalProperties: false
+      required: [index, name, public_key, operator_key, address, next_sequence]
+      properties:
+        index: {$ref: '#/components/schemas/u16'}
+        name: {type: string}
+        public_key: {$ref: '#/components/schemas/bytes32'}
+        operator_key: {$ref: '#/components/schemas/bytes32'}
+        address: {type: [string, 'null']}
+        next_sequence: {$ref: '#/components/schemas/u64'}
+    EpochProof:
+      type: object
+      additionalProperties: false
+      required: [block, certificate]
+      properties:
+        block: {$ref: '#/components/schemas/BlockContent'}
+        certificate: {$ref: '#/components/schemas/QuorumCertificate'}
+    EpochPage:
+      type: object
+      additionalProperties: false
+      required: [epoch, epoch_id, root_height, next_sequence, validators, from, proofs, encoded_blocks]
+      properties:
+        epoch: {$ref: '#/components/schemas/u64'}
+        epoch_id: {$ref: '#/components/schemas/bytes32'}
+        root_height: {$ref: '#/components/schemas/u64'}
+        next_sequence: {$ref: '#/components/schemas/u64'}
+        validators: {type: array, items: {$ref: '#/components/schemas/EpochValidator'}}
+        from: {$ref: '#/components/schemas/u64'}
+        proofs: {type: array, items: {$ref: '#/components/schemas/EpochProof'}}
+        encoded_blocks: {type: array, items: {$ref: '#/components/schemas/bytes'}}
+    EpochEnd:
+      type: object
+      additionalProperties: false
+      required: [signed_change, demotions]
+      properties:
+        signed_change: {$ref: '#/components/schemas/SignedChange'}
+        demotions: {type: array, items: {$ref: '#/components/schemas/Demotion'}}
     BatchContent:
       type: object
       additionalProperties: false
@@ -1058,6 +1728,7 @@ components:
         type: {const: accepted}
         status: {const: pending}
         request_ids: {type: array, items: {$ref: '#/components/schemas/bytes24'}}
+        height: {$ref: '#/components/schemas/u64', description: Only over HTTP.}
     RefusedFrame:
       type: object
       additionalProperties: false
@@ -1069,6 +1740,7 @@ components:
         code: {$ref: '#/components/schemas/ErrorCode'}
         retry_after_ms: {$ref: '#/components/schemas/u32'}
         message: {type: string}
+        height: {$ref: '#/components/schemas/u64', description: Only over HTTP.}
     PendingFrame:
       type: object
       additionalProperties: false
@@ -1106,6 +1778,7 @@ components:
         type: {const: expired}
         status: {const: expired}
         request_ids: {type: array, items: {$ref: '#/components/schemas/bytes24'}}
+        height: {$ref: '#/components/schemas/u64', description: Only over HTTP.}
     UnknownFrame:
       type: object
       additionalProperties: false
@@ -1114,6 +1787,7 @@ components:
         type: {const: unknown}
         status: {const: unknown}
         request_ids: {type: array, items: {$ref: '#/components/schemas/bytes24'}}
+        height: {$ref: '#/components/schemas/u64', description: Only over HTTP.}
     BookLevel:
       type: object
       additionalProperties: false
@@ -1192,6 +1866,99 @@ components:
         height: {$ref: '#/components/schemas/u64'}
         time_ms: {$ref: '#/components/schemas/u64'}
         finality: {$ref: '#/components/schemas/FinalityProof'}
+    StateQuery:
+      oneOf:
+        - $ref: '#/components/schemas/AccountQuery'
+        - $ref: '#/components/schemas/OrderQuery'
+        - $ref: '#/components/schemas/ClientOrderQuery'
+        - $ref: '#/components/schemas/MarketQuery'
+        - $ref: '#/components/schemas/BookQuery'
+        - $ref: '#/components/schemas/TotalsQuery'
+    AccountQuery:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: account}
+        key: {$ref: '#/components/schemas/bytes32'}
+        include_orders: {type: boolean}
+    OrderQuery:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: order}
+        order_id: {$ref: '#/components/schemas/u64'}
+    ClientOrderQuery:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: client_order}
+        key: {$ref: '#/components/schemas/bytes32'}
+        client_order_id: {$ref: '#/components/schemas/u64'}
+    MarketQuery:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: markets}
+        market: {oneOf: [{$ref: '#/components/schemas/u16'}, {type: 'null'}]}
+    BookQuery:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: book}
+        market: {$ref: '#/components/schemas/u16'}
+    TotalsQuery:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: totals}
+    StateStream:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: state}
+        query: {$ref: '#/components/schemas/StateQuery'}
+        interval_ms: {$ref: '#/components/schemas/u32'}
+    StatePage:
+      type: object
+      additionalProperties: false
+      required: [index, data]
+      properties:
+        index: {$ref: '#/components/schemas/u32'}
+        data: {$ref: '#/components/schemas/bytes'}
+    Multiproof:
+      type: object
+      additionalProperties: false
+      required: [pages, sibling_masks, sibling_digests]
+      properties:
+        pages: {type: array, items: {$ref: '#/components/schemas/StatePage'}}
+        sibling_masks: {$ref: '#/components/schemas/bytes'}
+        sibling_digests: {$ref: '#/components/schemas/bytes'}
+    StateProof:
+      type: object
+      additionalProperties: false
+      required: [part_index, part_count, multiproof]
+      properties:
+        part_index: {$ref: '#/components/schemas/u32'}
+        part_count: {$ref: '#/components/schemas/u32'}
+        multiproof: {$ref: '#/components/schemas/Multiproof'}
+    StateFrame:
+      type: object
+      additionalProperties: false
+      required: [type, height, time_ms, query, finality, proof]
+      properties:
+        type: {const: state}
+        height: {$ref: '#/components/schemas/u64'}
+        time_ms: {$ref: '#/components/schemas/u64'}
+        query: {$ref: '#/components/schemas/StateQuery'}
+        finality: {$ref: '#/components/schemas/FinalityProof'}
+        proof: {$ref: '#/components/schemas/StateProof'}
     GenesisValidator:
       type: object
       additionalProperties: false
@@ -1199,6 +1966,7 @@ components:
       properties:
         name: {type: string}
         public_key: {$ref: '#/components/schemas/bytes32'}
+        operator_key: {oneOf: [{$ref: '#/components/schemas/bytes32'}, {type: 'null'}]}
     MarketConfig:
       type: object
       additionalProperties: false
@@ -1217,6 +1985,7 @@ components:
         max_funding_rate_ppm: {$ref: '#/components/schemas/i32'}
         price_band_ppm: {$ref: '#/components/schemas/i32'}
         impact_notional_micros: {$ref: '#/components/schemas/u64'}
+        oracle_tolerance_ppm: {$ref: '#/components/schemas/i32'}
         max_open_interest: {$ref: '#/components/schemas/u64'}
     ExchangeLimits:
       type: object
@@ -1237,6 +2006,7 @@ components:
         max_bulk_cancels_per_second: {$ref: '#/components/schemas/u32'}
         max_liquidation_steps_per_second: {$ref: '#/components/schemas/u32'}
         max_deposit_ids: {$ref: '#/components/schemas/u32'}
+        max_sessions: {$ref: '#/components/schemas/u32'}
     ResourcePrices:
       type: object
       additionalProperties: false
@@ -1249,6 +2019,13 @@ components:
         collateral_per_action_rate_micros: {$ref: '#/components/schemas/u64'}
         dust_notional_micros: {$ref: '#/components/schemas/u64'}
         min_notional_micros: {$ref: '#/components/schemas/u64'}
+    Bridge:
+      type: object
+      additionalProperties: false
+      required: [keys, threshold]
+      properties:
+        keys: {type: array, items: {$ref: '#/components/schemas/bytes32'}}
+        threshold: {$ref: '#/components/schemas/u8'}
     ExchangeConfig:
       type: object
       additionalProperties: false
@@ -1258,6 +2035,7 @@ components:
         collateral_decimals: {$ref: '#/components/schemas/u8'}
         markets: {type: array, items: {$ref: '#/components/schemas/MarketConfig'}}
         bridge_key: {$ref: '#/components/schemas/bytes32'}
+        bridge: {oneOf: [{$ref: '#/components/schemas/Bridge'}, {type: 'null'}]}
         oracle_keys: {type: array, items: {$ref: '#/components/schemas/bytes32'}}
         max_oracle_age_ms: {$ref: '#/components/schemas/u32'}
         funding_interval_ms: {$ref: '#/components/schemas/u32'}
@@ -1362,12 +2140,13 @@ components:
         good_till_ms: {$ref: '#/components/schemas/u64'}
         filled_notional: {oneOf: [{$ref: '#/components/schemas/i64'}, {type: 'null'}]}
         average_fill_price: {oneOf: [{$ref: '#/components/schemas/u32'}, {type: 'null'}]}
+        is_verified: {const: false}
     ClosedOrder:
       type: object
       additionalProperties: false
       required: [height, status, account, order_id, client_order_id, market, side, price, filled_quantity,
-        resting_quantity, cancel_reason, next_order_id, closed_height, closed_time_ms, proof, filled_notional,
-        average_fill_price]
+        resting_quantity, cancelled_quantity, cancel_reason, next_order_id, closed_height, closed_time_ms, proof,
+        filled_notional, average_fill_price]
       properties:
         height: {$ref: '#/components/schemas/u64'}
         status: {enum: [filled, cancelled, replaced]}
@@ -1379,6 +2158,7 @@ components:
         price: {$ref: '#/components/schemas/u32'}
         filled_quantity: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
         resting_quantity: {$ref: '#/components/schemas/u64'}
+        cancelled_quantity: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
         cancel_reason: {oneOf: [{$ref: '#/components/schemas/CancelReason'}, {type: 'null'}]}
         next_order_id: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
         closed_height: {$ref: '#/components/schemas/u64'}
@@ -1386,6 +2166,7 @@ components:
         proof: {oneOf: [{$ref: '#/components/schemas/EventProof'}, {type: 'null'}]}
         filled_notional: {oneOf: [{$ref: '#/components/schemas/i64'}, {type: 'null'}]}
         average_fill_price: {oneOf: [{$ref: '#/components/schemas/u32'}, {type: 'null'}]}
+        is_verified: {const: false}
     Order:
       oneOf:
         - $ref: '#/components/schemas/OpenOrder'
@@ -1395,7 +2176,8 @@ components:
       additionalProperties: false
       required: [height, id, owner, collateral, equity, initial_margin, maintenance_margin, order_margin,
         open_order_count, cancel_all_deadline_ms, last_sequence, last_fill_height, positions, trade_keys,
-        remaining_allowance, allowance_capacity, allowance_per_minute]
+        remaining_allowance, allowance_capacity, allowance_per_minute, withdrawable_amount, trade_key_loss_limit_ppm,
+        trade_key_loss_budget, trigger_orders]
       properties:
         height: {$ref: '#/components/schemas/u64'}
         id: {$ref: '#/components/schemas/u32'}
@@ -1414,6 +2196,11 @@ components:
         remaining_allowance: {$ref: '#/components/schemas/u32'}
         allowance_capacity: {$ref: '#/components/schemas/u32'}
         allowance_per_minute: {$ref: '#/components/schemas/u32'}
+        withdrawable_amount: {$ref: '#/components/schemas/i64'}
+        trade_key_loss_limit_ppm: {$ref: '#/components/schemas/u32'}
+        trade_key_loss_budget: {$ref: '#/components/schemas/i64'}
+        trigger_orders: {type: array, items: {$ref: '#/components/schemas/TriggerOrderInfo'}}
+        is_verified: {const: false}
     PositionList:
       type: object
       additionalProperties: false
@@ -1421,6 +2208,7 @@ components:
       properties:
         height: {$ref: '#/components/schemas/u64'}
         positions: {type: array, items: {$ref: '#/components/schemas/PositionInfo'}}
+        is_verified: {const: false}
     OrderPage:
       type: object
       additionalProperties: false
@@ -1429,6 +2217,7 @@ components:
         height: {$ref: '#/components/schemas/u64'}
         orders: {type: array, items: {$ref: '#/components/schemas/OrderInfo'}}
         next_cursor: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+        is_verified: {const: false}
     Book:
       type: object
       additionalProperties: false
@@ -1437,13 +2226,14 @@ components:
         height: {$ref: '#/components/schemas/u64'}
         bids: {type: array, items: {$ref: '#/components/schemas/BookLevel'}}
         asks: {type: array, items: {$ref: '#/components/schemas/BookLevel'}}
+        is_verified: {const: false}
     Market:
       type: object
       additionalProperties: false
       required: [market, mark_price, is_stale, funding_rate_ppm, funding_index, open_interest, symbol, price_decimals,
         quantity_decimals, initial_price, initial_margin_ppm, maintenance_margin_ppm, maker_fee_ppm, taker_fee_ppm,
         liquidation_fee_ppm, max_funding_rate_ppm, price_band_ppm, impact_notional_micros, max_open_interest, status,
-        oracle_price, predicted_funding_rate_ppm]
+        oracle_price, predicted_funding_rate_ppm, delisting_time_ms]
       properties:
         market: {$ref: '#/components/schemas/u16'}
         mark_price: {$ref: '#/components/schemas/u32'}
@@ -1463,17 +2253,19 @@ components:
         max_funding_rate_ppm: {$ref: '#/components/schemas/i32'}
         price_band_ppm: {$ref: '#/components/schemas/i32'}
         impact_notional_micros: {$ref: '#/components/schemas/u64'}
+        oracle_tolerance_ppm: {$ref: '#/components/schemas/i32'}
         max_open_interest: {$ref: '#/components/schemas/u64'}
         status: {$ref: '#/components/schemas/MarketStatus'}
         oracle_price: {$ref: '#/components/schemas/u32'}
         predicted_funding_rate_ppm: {$ref: '#/components/schemas/i32'}
+        delisting_time_ms: {$ref: '#/components/schemas/u64'}
     MarketAtHeight:
       type: object
       additionalProperties: false
       required: [height, market, mark_price, is_stale, funding_rate_ppm, funding_index, open_interest, symbol,
         price_decimals, quantity_decimals, initial_price, initial_margin_ppm, maintenance_margin_ppm, maker_fee_ppm,
         taker_fee_ppm, liquidation_fee_ppm, max_funding_rate_ppm, price_band_ppm, impact_notional_micros,
-        max_open_interest, status, oracle_price, predicted_funding_rate_ppm]
+        max_open_interest, status, oracle_price, predicted_funding_rate_ppm, delisting_time_ms]
       properties:
         height: {$ref: '#/components/schemas/u64'}
         market: {$ref: '#/components/schemas/u16'}
@@ -1494,10 +2286,13 @@ components:
         max_funding_rate_ppm: {$ref: '#/components/schemas/i32'}
         price_band_ppm: {$ref: '#/components/schemas/i32'}
         impact_notional_micros: {$ref: '#/components/schemas/u64'}
+        oracle_tolerance_ppm: {$ref: '#/components/schemas/i32'}
         max_open_interest: {$ref: '#/components/schemas/u64'}
         status: {$ref: '#/components/schemas/MarketStatus'}
         oracle_price: {$ref: '#/components/schemas/u32'}
         predicted_funding_rate_ppm: {$ref: '#/components/schemas/i32'}
+        delisting_time_ms: {$ref: '#/components/schemas/u64'}
+        is_verified: {const: false}
     MarketList:
       type: object
       additionalProperties: false
@@ -1505,6 +2300,7 @@ components:
       properties:
         height: {$ref: '#/components/schemas/u64'}
         markets: {type: array, items: {$ref: '#/components/schemas/Market'}}
+        is_verified: {const: false}
     BlockEvents:
       type: object
       additionalProperties: false
@@ -1523,13 +2319,15 @@ components:
         market: {$ref: '#/components/schemas/u16'}
         blocks: {type: array, items: {$ref: '#/components/schemas/BlockEvents'}}
         next_cursor: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+        is_verified: {const: false}
     BlockFills:
       type: object
       additionalProperties: false
-      required: [height, time_ms, fills, proof]
+      required: [height, time_ms, fill_count, fills, proof]
       properties:
         height: {$ref: '#/components/schemas/u64'}
         time_ms: {$ref: '#/components/schemas/u64'}
+        fill_count: {$ref: '#/components/schemas/u32'}
         fills: {type: array, items: {$ref: '#/components/schemas/Fill'}}
         proof: {oneOf: [{$ref: '#/components/schemas/EventProof'}, {type: 'null'}]}
     FillPage:
@@ -1541,6 +2339,236 @@ components:
         account: {$ref: '#/components/schemas/u32'}
         blocks: {type: array, items: {$ref: '#/components/schemas/BlockFills'}}
         next_cursor: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+        is_verified: {const: false}
+    CandleInterval:
+      enum: [1m, 3m, 5m, 15m, 30m, 1h, 2h, 4h, 6h, 8h, 12h, 1d]
+    LedgerKind:
+      enum: [deposit, withdrawal, transfer, realized_profit, trading_fee, funding, liquidation_fee, insurance_payment,
+        entry_fee, insurance_contribution]
+    Candle:
+      type: object
+      additionalProperties: false
+      required: [open_time_ms, open, high, low, close, volume, notional, trade_count]
+      properties:
+        open_time_ms: {$ref: '#/components/schemas/u64'}
+        open: {$ref: '#/components/schemas/u32'}
+        high: {$ref: '#/components/schemas/u32'}
+        low: {$ref: '#/components/schemas/u32'}
+        close: {$ref: '#/components/schemas/u32'}
+        volume: {$ref: '#/components/schemas/u64'}
+        notional: {$ref: '#/components/schemas/i64'}
+        trade_count: {$ref: '#/components/schemas/u64'}
+    CandleStream:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: candles}
+        market: {$ref: '#/components/schemas/u16'}
+        interval: {$ref: '#/components/schemas/CandleInterval'}
+    BlockStream:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: blocks}
+    WithdrawalStream:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: withdrawals}
+    CandleFrame:
+      type: object
+      additionalProperties: false
+      required: [type, height, is_verified, stream, time_ms, is_complete, candles]
+      properties:
+        type: {const: candles}
+        height: {$ref: '#/components/schemas/u64'}
+        is_verified: {const: false}
+        stream: {$ref: '#/components/schemas/Stream'}
+        time_ms: {$ref: '#/components/schemas/u64'}
+        is_complete: {type: boolean}
+        candles: {type: array, items: {$ref: '#/components/schemas/Candle'}}
+    CandlePage:
+      type: object
+      additionalProperties: false
+      required: [height, is_verified, market, interval, is_complete, candles, next_cursor]
+      properties:
+        height: {$ref: '#/components/schemas/u64'}
+        is_verified: {const: false}
+        market: {$ref: '#/components/schemas/u16'}
+        interval: {$ref: '#/components/schemas/CandleInterval'}
+        is_complete: {type: boolean}
+        candles: {type: array, items: {$ref: '#/components/schemas/Candle'}}
+        next_cursor: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+    Ticker:
+      type: object
+      additionalProperties: false
+      required: [market, symbol, status, last_price, best_bid, best_ask, mark_price, oracle_price, open_24h, high_24h,
+        low_24h, volume_24h, notional_24h, trade_count_24h, open_interest, funding_rate_ppm, predicted_funding_rate_ppm,
+        next_funding_time_ms]
+      properties:
+        market: {$ref: '#/components/schemas/u16'}
+        symbol: {type: string}
+        status: {$ref: '#/components/schemas/MarketStatus'}
+        last_price: {oneOf: [{$ref: '#/components/schemas/u32'}, {type: 'null'}]}
+        best_bid: {oneOf: [{$ref: '#/components/schemas/BookLevel'}, {type: 'null'}]}
+        best_ask: {oneOf: [{$ref: '#/components/schemas/BookLevel'}, {type: 'null'}]}
+        mark_price: {$ref: '#/components/schemas/u32'}
+        oracle_price: {$ref: '#/components/schemas/u32'}
+        open_24h: {oneOf: [{$ref: '#/components/schemas/u32'}, {type: 'null'}]}
+        high_24h: {oneOf: [{$ref: '#/components/schemas/u32'}, {type: 'null'}]}
+        low_24h: {oneOf: [{$ref: '#/components/schemas/u32'}, {type: 'null'}]}
+        volume_24h: {$ref: '#/components/schemas/u64'}
+        notional_24h: {$ref: '#/components/schemas/u64'}
+        trade_count_24h: {$ref: '#/components/schemas/u64'}
+        open_interest: {$ref: '#/components/schemas/u64'}
+        funding_rate_ppm: {$ref: '#/components/schemas/i32'}
+        predicted_funding_rate_ppm: {$ref: '#/components/schemas/i32'}
+        next_funding_time_ms: {$ref: '#/components/schemas/u64'}
+    TickerList:
+      type: object
+      additionalProperties: false
+      required: [height, is_verified, trade_height, start_ms, is_complete, tickers]
+      properties:
+        height: {$ref: '#/components/schemas/u64'}
+        is_verified: {const: false}
+        trade_height: {$ref: '#/components/schemas/u64'}
+        start_ms: {$ref: '#/components/schemas/u64'}
+        is_complete: {type: boolean}
+        tickers: {type: array, items: {$ref: '#/components/schemas/Ticker'}}
+    LedgerEntry:
+      type: object
+      additionalProperties: false
+      required: [height, time_ms, sequence, kind, amount, market, trade_id, counterparty, deposit_id, withdrawal_id,
+        destination]
+      properties:
+        height: {$ref: '#/components/schemas/u64'}
+        time_ms: {$ref: '#/components/schemas/u64'}
+        sequence: {$ref: '#/components/schemas/u64'}
+        kind: {$ref: '#/components/schemas/LedgerKind'}
+        amount: {$ref: '#/components/schemas/i64'}
+        market: {oneOf: [{$ref: '#/components/schemas/u16'}, {type: 'null'}]}
+        trade_id: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+        counterparty: {oneOf: [{$ref: '#/components/schemas/u32'}, {type: 'null'}]}
+        deposit_id: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+        withdrawal_id: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+        destination: {oneOf: [{$ref: '#/components/schemas/bytes'}, {type: 'null'}]}
+    LedgerPage:
+      type: object
+      additionalProperties: false
+      required: [height, is_verified, account, next_cursor, entries]
+      properties:
+        height: {$ref: '#/components/schemas/u64'}
+        is_verified: {const: false}
+        account: {$ref: '#/components/schemas/u32'}
+        next_cursor: {oneOf: [{type: string}, {type: 'null'}]}
+        entries: {type: array, items: {$ref: '#/components/schemas/LedgerEntry'}}
+    FundingPayment:
+      type: object
+      additionalProperties: false
+      required: [height, time_ms, market, position, rate_ppm, amount]
+      properties:
+        height: {$ref: '#/components/schemas/u64'}
+        time_ms: {$ref: '#/components/schemas/u64'}
+        market: {$ref: '#/components/schemas/u16'}
+        position: {$ref: '#/components/schemas/i64'}
+        rate_ppm: {$ref: '#/components/schemas/i32'}
+        amount: {$ref: '#/components/schemas/i64'}
+    FundingPage:
+      type: object
+      additionalProperties: false
+      required: [height, is_verified, account, next_cursor, payments]
+      properties:
+        height: {$ref: '#/components/schemas/u64'}
+        is_verified: {const: false}
+        account: {$ref: '#/components/schemas/u32'}
+        next_cursor: {oneOf: [{type: string}, {type: 'null'}]}
+        payments: {type: array, items: {$ref: '#/components/schemas/FundingPayment'}}
+    OrderRecord:
+      type: object
+      additionalProperties: false
+      required: [order_id, client_order_id, market, side, price, original_quantity, time_in_force, is_reduce_only,
+        created_height, created_time_ms, previous_order_id, status, filled_quantity, resting_quantity, filled_notional,
+        average_fill_price, cancel_reason, next_order_id, closed_time_ms, trigger]
+      properties:
+        order_id: {$ref: '#/components/schemas/u64'}
+        client_order_id: {$ref: '#/components/schemas/u64'}
+        market: {$ref: '#/components/schemas/u16'}
+        side: {$ref: '#/components/schemas/Side'}
+        price: {$ref: '#/components/schemas/u32'}
+        original_quantity: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+        time_in_force: {oneOf: [{$ref: '#/components/schemas/TimeInForce'}, {type: 'null'}]}
+        is_reduce_only: {oneOf: [{type: boolean}, {type: 'null'}]}
+        created_height: {$ref: '#/components/schemas/u64'}
+        created_time_ms: {$ref: '#/components/schemas/u64'}
+        previous_order_id: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+        status: {enum: [open, filled, cancelled, replaced]}
+        filled_quantity: {$ref: '#/components/schemas/u64'}
+        resting_quantity: {$ref: '#/components/schemas/u64'}
+        filled_notional: {oneOf: [{$ref: '#/components/schemas/i64'}, {type: 'null'}]}
+        average_fill_price: {oneOf: [{$ref: '#/components/schemas/u32'}, {type: 'null'}]}
+        cancel_reason: {oneOf: [{$ref: '#/components/schemas/CancelReason'}, {type: 'null'}]}
+        next_order_id: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+        closed_time_ms: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+        trigger: {oneOf: [{$ref: '#/components/schemas/TriggerOrderInfo'}, {type: 'null'}]}
+    TriggerRecord:
+      type: object
+      additionalProperties: false
+      required: [height, time_ms, sequence, order, status, mark_price, reject_reason, cancel_reason, order_id,
+        filled_quantity]
+      properties:
+        height: {$ref: '#/components/schemas/u64'}
+        time_ms: {$ref: '#/components/schemas/u64'}
+        sequence: {$ref: '#/components/schemas/u64'}
+        order: {$ref: '#/components/schemas/TriggerOrderInfo'}
+        status: {enum: [fired, rejected, cancelled]}
+        mark_price: {oneOf: [{$ref: '#/components/schemas/u32'}, {type: 'null'}]}
+        reject_reason: {oneOf: [{$ref: '#/components/schemas/RejectReason'}, {type: 'null'}]}
+        cancel_reason: {oneOf: [{$ref: '#/components/schemas/CancelReason'}, {type: 'null'}]}
+        order_id: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+        filled_quantity: {$ref: '#/components/schemas/u64'}
+    TriggerHistoryPage:
+      type: object
+      additionalProperties: false
+      required: [height, is_verified, account, next_cursor, trigger_orders]
+      properties:
+        height: {$ref: '#/components/schemas/u64'}
+        is_verified: {const: false}
+        account: {$ref: '#/components/schemas/u32'}
+        next_cursor: {oneOf: [{type: string}, {type: 'null'}]}
+        trigger_orders: {type: array, items: {$ref: '#/components/schemas/TriggerRecord'}}
+    OrderHistoryPage:
+      type: object
+      additionalProperties: false
+      required: [height, is_verified, account, next_cursor, orders]
+      properties:
+        height: {$ref: '#/components/schemas/u64'}
+        is_verified: {const: false}
+        account: {$ref: '#/components/schemas/u32'}
+        next_cursor: {oneOf: [{type: string}, {type: 'null'}]}
+        orders: {type: array, items: {$ref: '#/components/schemas/OrderRecord'}}
+    AccountOwner:
+      type: object
+      additionalProperties: false
+      required: [height, is_verified, id, owner]
+      properties:
+        height: {$ref: '#/components/schemas/u64'}
+        is_verified: {const: false}
+        id: {$ref: '#/components/schemas/u32'}
+        owner: {$ref: '#/components/schemas/bytes32'}
+    BlockRequest:
+      type: object
+      additionalProperties: false
+      required: [height, signer, owner, nonce, expiry_ms, actions]
+      properties:
+        height: {$ref: '#/components/schemas/u64'}
+        signer: {$ref: '#/components/schemas/bytes32'}
+        owner: {oneOf: [{$ref: '#/components/schemas/bytes32'}, {type: 'null'}]}
+        nonce: {$ref: '#/components/schemas/u64'}
+        expiry_ms: {$ref: '#/components/schemas/u64'}
+        actions: {type: array, items: {$ref: '#/components/schemas/Action'}}
     HeightSummary:
       type: object
       additionalProperties: false
@@ -1579,7 +2607,7 @@ components:
       type: object
       additionalProperties: false
       required: [account_count, resting_order_count, last_order_id, last_trade_id, net_deposits, insurance_fund,
-        funding_balance, uncovered_deficit]
+        funding_balance, uncovered_deficit, last_withdrawal_id]
       properties:
         account_count: {$ref: '#/components/schemas/u32'}
         resting_order_count: {$ref: '#/components/schemas/u32'}
@@ -1589,13 +2617,14 @@ components:
         insurance_fund: {$ref: '#/components/schemas/i64'}
         funding_balance: {$ref: '#/components/schemas/i64'}
         uncovered_deficit: {$ref: '#/components/schemas/i64'}
+        last_withdrawal_id: {$ref: '#/components/schemas/u64'}
     NodeStatus:
       type: object
       additionalProperties: false
       required: [chain_id, validator, time_ms, committed_height, committed_time_ms, state_hash, accepting_orders,
         refusal, syncing, sync_target_height, sync_progress, recovering, voting, current_height, certified_height,
-        locked_height, leader, connected_peer_count, totals, last_commit_age_ms, clock_skew_ms, is_follower,
-        missing_height_count]
+        locked_height, leader, connected_peer_count, voting_peer_count, totals, last_commit_age_ms, clock_skew_ms,
+        is_follower, missing_height_count]
       properties:
         chain_id: {$ref: '#/components/schemas/bytes32'}
         validator: {$ref: '#/components/schemas/u16'}
@@ -1615,6 +2644,7 @@ components:
         locked_height: {$ref: '#/components/schemas/u64'}
         leader: {oneOf: [{$ref: '#/components/schemas/u16'}, {type: 'null'}]}
         connected_peer_count: {$ref: '#/components/schemas/u32'}
+        voting_peer_count: {$ref: '#/components/schemas/u32'}
         totals: {$ref: '#/components/schemas/ExchangeTotals'}
         last_commit_age_ms: {oneOf: [{$ref: '#/components/schemas/i64'}, {type: 'null'}]}
         clock_skew_ms: {$ref: '#/components/schemas/i64'}
@@ -1639,12 +2669,18 @@ components:
     PeerHealth:
       type: object
       additionalProperties: false
-      required: [name, is_link_up, round_trip_us, last_committed_proposal, link_state_age_ms, is_demoted]
+      required: [name, is_link_up, round_trip_us, last_committed_proposal, link_state_age_ms, is_demoted, version, is_voting, signed_certificate_count, committed_block_count, demotion_count, has_equivocated]
       properties:
         name: {type: string}
         is_link_up: {oneOf: [{type: boolean}, {type: 'null'}]}
         round_trip_us: {$ref: '#/components/schemas/i64'}
         last_committed_proposal: {$ref: '#/components/schemas/u64'}
+        version: {type: [string, 'null']}
+        is_voting: {type: boolean}
+        signed_certificate_count: {$ref: '#/components/schemas/u64'}
+        committed_block_count: {$ref: '#/components/schemas/u64'}
+        demotion_count: {$ref: '#/components/schemas/u64'}
+        has_equivocated: {type: boolean}
         link_state_age_ms: {oneOf: [{$ref: '#/components/schemas/i64'}, {type: 'null'}]}
         is_demoted: {type: boolean}
     LatencySummary:
