@@ -2,7 +2,7 @@
 
 Each entry records one decision: the problem, the options with their measurements, and the wrong guesses. An entry describes the
 code at the time of its decision, and its figures belong to the builds that it names. [The manual](../README.md#documentation) describes
-the present product. A superseded entry says at its top what has changed since.
+the present product. A superseded entry says at its top what has changed since. A section "Details at release 0.5.0" holds constants and algorithms that the manual omits.
 
 ## Consensus
 
@@ -20,6 +20,9 @@ the present product. A superseded entry says at its top what has changed since.
 | [silent-leaders](silent-leaders.md) | A leader whose votes nobody sees is suspected at once. | Current |
 | [failed-terms](failed-terms.md) | No validator leads adjacent terms, and a restarted one usually abstains for one term. | Current |
 | [clock-steps](clock-steps.md) | A validator ignores a forward step of its system clock. | Current |
+| [epochs](epochs.md) | A closing block ends an epoch, and its descendants certify it. | Current |
+| [two-deadlines](two-deadlines.md) | Judging a leader by its delivery, and waiting for slow voters. | Current |
+| [wide-area-rounds](wide-area-rounds.md) | On a wide-area network votes go to all and leaders propose early; longer terms gain nothing. | Current |
 
 ## Mempool
 
@@ -35,6 +38,8 @@ the present product. A superseded entry says at its top what has changed since.
 | [shared-signature-checks](shared-signature-checks.md) | Under load, f + 1 peers' claims replace a validator's own signature checks. | Current |
 | [flooding-validators](flooding-validators.md) | Each peer's messages are limited, and an author is deferred only after fetches under more than f leaders. | Current |
 | [mempool-cost-bounds](mempool-cost-bounds.md) | Every cost that a peer can cause has a budget. | Current |
+| [admission-by-leader-delay](admission-by-leader-delay.md) | The admission window against additive increase and multiplicative decrease. | Current |
+| [latency-scenario](latency-scenario.md) | Batches on wide-area networks come from nearby peers. | Current |
 
 ## Exchange
 
@@ -51,6 +56,15 @@ the present product. A superseded entry says at its top what has changed since.
 | [block-order](block-order.md) | Cancels and passive orders execute before takers. | Current |
 | [rules-upgrade](rules-upgrade.md) | Each block names its rules version, so consensus decides where the rules switch. | Partly superseded by [second-rules-upgrade](second-rules-upgrade.md) |
 | [second-rules-upgrade](second-rules-upgrade.md) | Released rules versions share the current containers. | Current |
+| [closing-orders](closing-orders.md) | Nothing but the fill check limits a close. | Current |
+| [frozen-rules](frozen-rules.md) | Freezing the released rules. | Current |
+| [oracle-rule](oracle-rule.md) | One clamp for the oracle price, and refunds for moves of a majority. | Current |
+| [exchange-changes](exchange-changes.md) | Changes of markets and keys. | Current |
+| [trigger-orders](trigger-orders.md) | Stop-loss and take-profit orders. | Current |
+| [withdrawal-records](withdrawal-records.md) | Withdrawals that a bridge can pay once. | Current |
+| [sessions](sessions.md) | Sessions and watermarks. | Current |
+| [skippable-events](skippable-events.md) | Events that a decoder can skip, and generated decoders. | Current |
+| [trade-key-loss-budget](trade-key-loss-budget.md) | A loss budget for trade keys. | Current |
 
 ## Execution and cryptography
 
@@ -67,6 +81,10 @@ the present product. A superseded entry says at its top what has changed since.
 | [ed25519-kernel](ed25519-kernel.md) | A vector kernel verifies signatures with cached comb tables. | Partly superseded by [batch-verification](batch-verification.md) |
 | [batch-verification](batch-verification.md) | Requests follow the cofactored rule, so that they can be verified in batches. | Current |
 | [sha256](sha256.md) | Short messages are hashed 16 at a time, or two without AVX-512. | Current |
+| [state-proofs](state-proofs.md) | Proofs of the state. | Current |
+| [executor-pipeline](executor-pipeline.md) | Flat hashed tables, a replica, and stage threads. | Partly superseded by [page-undo-log](page-undo-log.md) |
+| [page-undo-log](page-undo-log.md) | Readers see the hashed tables through an undo log. | Current |
+| [flat-rules](flat-rules.md) | Flat indexes for the rules. | Current |
 
 ## Storage and sync
 
@@ -80,6 +98,7 @@ the present product. A superseded entry says at its top what has changed since.
 | [catalog-views](catalog-views.md) | Readers take immutable views of the catalog. | Current |
 | [sync](sync.md) | Every response is verified on arrival, and peers serve snapshots from memory. | Partly superseded by [snapshot-deltas](snapshot-deltas.md) |
 | [history-index](history-index.md) | Sorted runs of fingerprints name the blocks that a query must read. | Current |
+| [snapshot-or-blocks](snapshot-or-blocks.md) | Choosing between a snapshot and blocks. | Current |
 
 ## Node and gateway
 
@@ -95,6 +114,11 @@ the present product. A superseded entry says at its top what has changed since.
 | [client-fairness](client-fairness.md) | Addresses, accounts and connections get nested fair shares of a node. | Current |
 | [lagging-nodes](lagging-nodes.md) | A node that is behind keeps taking requests, and gets their receipts from a peer. | Current |
 | [follower-forwarding](follower-forwarding.md) | A follower forwards to one upstream, and resends in order after a failover. | Partly superseded by [lagging-nodes](lagging-nodes.md) |
+| [proof-serving](proof-serving.md) | Serving state proofs. | Current |
+| [quorum-polls](quorum-polls.md) | One poll of a quorum replaces the staleness predicates. | Current |
+| [stream-log](stream-log.md) | Subscribers pull blocks from a log. | Current |
+| [many-subscribers](many-subscribers.md) | 10,000 book subscribers on one node. | Current |
+| [queue-limits](queue-limits.md) | Limits on the queues between threads. | Current |
 
 ## Clients
 
@@ -103,6 +127,12 @@ the present product. A superseded entry says at its top what has changed since.
 | [python-client](python-client.md) | Only a proof or f + 1 reports end a request, and no unproven field moves a stream. | Partly superseded by [client-failover](client-failover.md) and [order-lifetime](order-lifetime.md) |
 | [client-failover](client-failover.md) | An account's undecided requests fail over together and in order. | Partly superseded by [order-lifetime](order-lifetime.md) |
 | [order-lifetime](order-lifetime.md) | An order expires after 3 s, and fails on a refusal instead of waiting. | Current |
+| [client-tls](client-tls.md) | TLS for the client commands. | Current |
+| [cpp-client-sessions](cpp-client-sessions.md) | Sessions in the C++ client. | Current |
+| [python-sessions](python-sessions.md) | Sessions in the Python client. | Current |
+| [python-verified-reads](python-verified-reads.md) | The Python client verifies what it reads. | Current |
+| [typescript-client](typescript-client.md) | The TypeScript client's signatures. | Current |
+| [stalled-cancels](stalled-cancels.md) | Cancels of an account without allowance. | Current |
 
 ## Tests and measurements
 
@@ -116,10 +146,14 @@ the present product. A superseded entry says at its top what has changed since.
 | [memory-growth](memory-growth.md) | Caches fill on demand, and cached checks expire. | Current |
 | [load-generator](load-generator.md) | The generator is open-loop, keeps no state between runs, and moves its prices. | Current. [A moving market](load-generator.md#a-moving-market) replaced the static prices of the first section as the default |
 | [cluster-runs](cluster-runs.md) | What 100 validators showed of each build of release 0.3.0. | Current |
+| [cluster-runs-0.5.0](cluster-runs-0.5.0.md) | What 100 validators showed of each build of release 0.5.0. | Current |
+| [vector-signer](vector-signer.md) | The load generator signs with vector instructions. | Current |
 | [baseline](baseline.md) | The first measurements on 100 validators. | Superseded by [responsive-rounds](responsive-rounds.md) |
 | [api-baseline](api-baseline.md) | The first measurements of queries and streams. | Partly superseded by [responsive-rounds](responsive-rounds.md) and [gateway-cost](gateway-cost.md) |
 | [single-machine](single-machine.md) | An oversubscribed localnet ran its signature checkers at idle priority. | Superseded by [batch-scheduling](batch-scheduling.md) |
 | [batch-scheduling](batch-scheduling.md) | An oversubscribed localnet runs without thread priorities, and stays on the inline route. | Current |
+| [benchmark-client-flow](benchmark-client-flow.md) | The benchmarks send what clients send. | Current |
+| [release-0.4.0-cost](release-0.4.0-cost.md) | Release 0.4.0 against 0.3.0. | Current |
 
 ## Bugs
 
@@ -127,178 +161,182 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 
 | Entry | Bug |
 |---|---|
-| [abandoned-block-costs](abandoned-block-costs.md) | Blocks that never commit cost their leader nothing |
-| [absence-during-halt](absence-during-halt.md) | No client could report an absent order during a halt |
-| [age-of-a-segment](age-of-a-segment.md) | Age retention pruned the batches of a recent block |
-| [archive-follower-lost-available-history](archive-follower-lost-available-history.md) | An archive follower lost heights that its upstreams still had |
-| [attested-batch-overtook-its-predecessor](attested-batch-overtook-its-predecessor.md) | An attested batch was listed before its predecessor |
-| [backfill-beyond-own-retention](backfill-beyond-own-retention.md) | A node backfilled the history beyond its retention, and not that within it |
-| [bench-ignored-failures](bench-ignored-failures.md) | `bench` exited with 0 after failed checks |
-| [blocked-log-pipe](blocked-log-pipe.md) | A full log pipe froze a node that stayed ready |
-| [catch-up-assumed-short-round-trips](catch-up-assumed-short-round-trips.md) | Catch-up assumed short round trips |
-| [charges-for-other-validators-acts](charges-for-other-validators-acts.md) | Honest validators were charged for faulty ones' batches |
-| [checker-summed-book-frames](checker-summed-book-frames.md) | The checker allowed summed book frames for a reader that kept up |
-| [clock-steps-and-restarts](clock-steps-and-restarts.md) | Validators that disagreed on block time |
-| [closed-standard-descriptors](closed-standard-descriptors.md) | The log overwrote a segment |
-| [command-account-mixed-heights](command-account-mixed-heights.md) | `furrow account` printed several heights as one |
-| [command-failover](command-failover.md) | A cancel of `furrow order` never reached a working validator |
-| [command-order-after-later-cancel](command-order-after-later-cancel.md) | An earlier command's order rested after `cancel --all` |
-| [command-outage-check-delay](command-outage-check-delay.md) | The outage check delayed an order's failover |
-| [command-outcomes](command-outcomes.md) | `furrow order` reported failures of requests that executed |
-| [command-refusal-by-nearest-endpoint](command-refusal-by-nearest-endpoint.md) | The nearest endpoint alone refused an order |
-| [command-stale-state](command-stale-state.md) | `account` and `order status` showed the state of an isolated validator |
-| [command-unanswered-host-name](command-unanswered-host-name.md) | An unanswered host name delayed an order by 10 s |
-| [command-unconfirmed-state](command-unconfirmed-state.md) | The commands printed one endpoint's state |
-| [compaction-backlog](compaction-backlog.md) | A restart abandoned the compaction backlog |
-| [compaction-deleted-repairs](compaction-deleted-repairs.md) | Compaction deleted the repair of a damaged archive |
-| [compaction-dropped-unread-votes](compaction-dropped-unread-votes.md) | Compaction dropped the votes that it could not read |
-| [connection-eviction](connection-eviction.md) | Closed connections delayed new clients |
-| [cpp-client-response-limits](cpp-client-response-limits.md) | The C++ client could not receive a large result, and one endpoint could abort it |
-| [crash-loop-raised-no-alert](crash-loop-raised-no-alert.md) | A node that kept restarting raised no alert |
-| [damage-taken-for-torn-tail](damage-taken-for-torn-tail.md) | One bad bit deleted every later record |
-| [default-order-id-collision](default-order-id-collision.md) | Concurrent commands drew the same client order id |
-| [deferred-request-order](deferred-request-order.md) | Deferred requests left a connection's order |
-| [deleted-files](deleted-files.md) | A node whose files were deleted stayed ready |
-| [demotion-during-a-backlog](demotion-during-a-backlog.md) | Colluders during a backlog, and as successors |
-| [dialing-by-name](dialing-by-name.md) | One peer's name or address delayed every link |
-| [downloaded-state-served-before-durable](downloaded-state-served-before-durable.md) | A downloaded state was served before it was durable |
-| [early-request-overtaken-on-its-connection](early-request-overtaken-on-its-connection.md) | A request with the longest lifetime was overtaken on its connection |
-| [empty-websocket-fragments](empty-websocket-fragments.md) | Empty WebSocket fragments were read without a limit |
-| [expired-batch-reordered-requests](expired-batch-reordered-requests.md) | An expired batch reordered the requests around it |
-| [extrapolated-history-size](extrapolated-history-size.md) | After heavy load, backfill omitted history within `retention_bytes` |
-| [failed-starts](failed-starts.md) | Failed starts, or a lost index file, prevented every later start |
-| [failover-accepted-unanswered-requests](failover-accepted-unanswered-requests.md) | A follower's failover accepted orders after a quorum loss |
-| [false-flags](false-flags.md) | `order cancel --all=false` cancelled every order |
-| [false-report-worse-than-silence](false-report-worse-than-silence.md) | A false report did more harm than silence |
-| [fast-clock-node-dropped-orders](fast-clock-node-dropped-orders.md) | A validator with a fast clock was ready, and let orders expire |
-| [fetch-delay-demoted-honest-leaders](fetch-delay-demoted-honest-leaders.md) | The wait before a fetch demoted honest leaders |
-| [finality-frame-age](finality-frame-age.md) | Finality frames hid the age of a resumed stream |
-| [floods-refused-other-clients](floods-refused-other-clients.md) | A flood got a node's other clients refused |
-| [follower-acceptance-without-quorum](follower-acceptance-without-quorum.md) | A follower accepted orders that its upstream refused |
-| [follower-clock-step-suspended-upstreams](follower-clock-step-suspended-upstreams.md) | An undone clock step made a follower refuse every client |
-| [follower-kept-upstream-with-full-disk](follower-kept-upstream-with-full-disk.md) | A follower kept an upstream that refused every cancel |
-| [follower-resend-after-quorum-loss](follower-resend-after-quorum-loss.md) | A follower's resent cancel overtook an order after a short quorum loss |
-| [follower-resends-exceed-the-window](follower-resends-exceed-the-window.md) | A follower's resends exceeded the admission window, and were reordered |
-| [follower-resends-reordered-requests](follower-resends-reordered-requests.md) | A follower's resends executed after later requests |
-| [follower-stale-forwarding-result](follower-stale-forwarding-result.md) | A follower took an earlier copy's result for that of its resend |
-| [follower-stale-state](follower-stale-state.md) | A follower presented an old state as current |
-| [free-recorded-cancels](free-recorded-cancels.md) | Empty accounts filled the table of recorded cancels |
-| [full-disk-without-snapshot](full-disk-without-snapshot.md) | A retention limit did not recover a disk that filled before a snapshot |
-| [gap-blocked-older-backfill](gap-blocked-older-backfill.md) | One gap at the peers stopped the backfill of everything older |
-| [gap-exhausts-dispute-credit](gap-exhausts-dispute-credit.md) | A confirmed gap used up an honest oracle's dispute credit |
-| [handshakes-exhausted-descriptors](handshakes-exhausted-descriptors.md) | Idle connections to the peer port stopped a node with a low open file limit |
-| [hidden-commit-stalled-catch-up](hidden-commit-stalled-catch-up.md) | One sync answer stalled catch-up for 30 s |
-| [http-header-limit](http-header-limit.md) | An endless HTTP header exhausted the memory |
-| [input-aborts-gateway](input-aborts-gateway.md) | Client input reached assertions in Beast |
-| [invented-watches](invented-watches.md) | Invented watches stopped the fetching of other clients' receipts |
-| [isolated-validator-state](isolated-validator-state.md) | An isolated validator presented an old state as current |
-| [large-messages](large-messages.md) | Large results exhausted the memory, or could not be sent |
-| [late-cancel-work](late-cancel-work.md) | Late cancel-alls made a block take seconds |
-| [liquidation-backlog](liquidation-backlog.md) | Small positions delayed liquidations in another market |
-| [localnet-resume](localnet-resume.md) | A resumed localnet refused its own options, and discarded edits |
-| [losses-that-trading-permits](losses-that-trading-permits.md) | Two losses that no trading rule prevents |
-| [market-maker-cancelled-own-quotes](market-maker-cancelled-own-quotes.md) | The example market maker cancelled its new quotes |
-| [market-maker-stop-during-outage](market-maker-stop-during-outage.md) | The example market maker left its quotes when it was stopped during an outage |
-| [missed-alerts](missed-alerts.md) | Two alerts did not fire |
-| [new-size-limit-pruned-too-much](new-size-limit-pruned-too-much.md) | A new size limit pruned results that it covers |
-| [old-state-after-a-heal](old-state-after-a-heal.md) | A node served old state after a heal, or after a pause during a halt |
-| [operator-input-mismatches](operator-input-mismatches.md) | A proxy URL, an upgraded genesis and extreme settings |
-| [order-after-its-cancel](order-after-its-cancel.md) | An order rested after its sender's later cancel |
-| [order-commit-after-outage](order-commit-after-outage.md) | An order can commit long after its lifetime |
-| [order-lookup-budget](order-lookup-budget.md) | An order's status failed although the history was complete |
-| [orphaned-process-group](orphaned-process-group.md) | Commits during a quorum loss in one soak came from the harness |
-| [overlapping-copies-hid-damage](overlapping-copies-hid-damage.md) | A newer copy of a run's first height hid the run's damage |
-| [overload-test-limits](overload-test-limits.md) | Two limits of the overload tests were not met |
-| [oversized-batch-blocked-sync](oversized-batch-blocked-sync.md) | Sync could not carry everything that a chain can hold |
-| [oversized-batch](oversized-batch.md) | A certified batch that nobody served |
-| [packet-loss-backlog](packet-loss-backlog.md) | Ten seconds without a commit after packet loss |
-| [partition-during-a-snapshot-download](partition-during-a-snapshot-download.md) | A partition during a snapshot download delayed the rejoin by a minute |
-| [pinned-blocks](pinned-blocks.md) | A pin limit that only a commit freed |
-| [pruned-heights-reported-as-lost](pruned-heights-reported-as-lost.md) | A restarted node reported the heights that it had pruned as lost |
-| [publisher-clock-step](publisher-clock-step.md) | `publish-prices` kept a corrected clock step |
-| [publisher-pause](publisher-pause.md) | `publish-prices` dated old prices from the end of its own pause |
-| [python-account-stream-after-pruning](python-account-stream-after-pruning.md) | A new account's Python stream failed on a network that prunes |
-| [python-cancel-behind-paused-endpoints](python-cancel-behind-paused-endpoints.md) | A Python cancel expired behind paused endpoints |
-| [python-changing-state](python-changing-state.md) | Queries of changing state were slow, and unsafe for their callers |
-| [python-concurrent-queries](python-concurrent-queries.md) | Concurrent Python queries all timed out |
-| [python-dropped-cancel](python-dropped-cancel.md) | The Python client dropped a cancel after one refusal |
-| [python-dropped-revocation](python-dropped-revocation.md) | A refused key revocation was not resent |
-| [python-export-reordered-batch](python-export-reordered-batch.md) | Reading one request's id reordered a batch |
-| [python-false-endpoint-hides-events](python-false-endpoint-hides-events.md) | One false endpoint hid fills, or hung a Python stream or query |
-| [python-false-halt](python-false-halt.md) | The Python client inferred a halt wrongly, in both directions |
-| [python-false-snapshot-height](python-false-snapshot-height.md) | A confirmed answer had one endpoint's height |
-| [python-fetch-order-after-pruning](python-fetch-order-after-pruning.md) | `fetch_order` failed on a network that prunes |
-| [python-history-reported-as-pruned](python-history-reported-as-pruned.md) | The Python client reported history as pruned that a validator had |
-| [python-large-results](python-large-results.md) | A large receipt stopped the Python client's streams and history |
-| [python-oracle-burst](python-oracle-burst.md) | The example oracle publisher left an older price on the chain |
-| [python-oracle-pause](python-oracle-pause.md) | The example oracle publisher dated old prices as current after a pause |
-| [python-price-stream-audits](python-price-stream-audits.md) | A false endpoint omitted status changes, prices or part of a block |
-| [python-refused-request-executes](python-refused-request-executes.md) | The Python client reported requests as refused that then executed |
-| [python-request-order](python-request-order.md) | The Python client's requests took effect out of order |
-| [python-resent-schedule](python-resent-schedule.md) | A resent request cleared a trade key's later schedule |
-| [python-revocation-behind-addition](python-revocation-behind-addition.md) | A key rotation dropped the refused revocation |
-| [python-signal-and-fork-hangs](python-signal-and-fork-hangs.md) | `BlockingClient` hung in a signal handler and after a fork |
-| [python-slow-link-history](python-slow-link-history.md) | The Python client could not read fill history over a slow link |
-| [python-stale-queries](python-stale-queries.md) | Python queries returned an isolated validator's state, or another chain's |
-| [python-stream-audits](python-stream-audits.md) | One false endpoint falsified a streamed book, or hid one market's trades |
-| [python-stream-behind-paused-endpoints](python-stream-behind-paused-endpoints.md) | A Python stream waited at each paused endpoint |
-| [python-stream-misses-first-trades](python-stream-misses-first-trades.md) | A Python stream from now missed the trades before its first read |
-| [python-stream-replays-old-trades](python-stream-replays-old-trades.md) | A Python stream from now replayed old trades |
-| [python-stream-start-faults](python-stream-start-faults.md) | A stream without a cursor missed a fill, or never started |
-| [python-unconfirmed-state](python-unconfirmed-state.md) | The Python client believed one endpoint's state |
-| [read-errors](read-errors.md) | A failed read prevented a start, or made compaction delete good records |
-| [ready-without-history](ready-without-history.md) | A node was ready while it lacked its peers' history |
-| [reference-model-coverage](reference-model-coverage.md) | The comparison with the reference model missed rules |
-| [repair-dropped-downloaded-blocks](repair-dropped-downloaded-blocks.md) | The repair of an archived run dropped the downloaded blocks |
-| [repeated-pruning](repeated-pruning.md) | Pruning twice removed more than pruning once |
-| [replay-result-order](replay-result-order.md) | `replay` reported a reordering that the chain did not have |
-| [replay-truncated-sweeps](replay-truncated-sweeps.md) | A replay lost fills to the work limit |
-| [replay-undetected-work-limits](replay-undetected-work-limits.md) | `replay` omitted the fills of rows that a block's limits rejected |
-| [reported-commit-had-damaged-copy](reported-commit-had-damaged-copy.md) | A node reported a commit whose only stored copy was damaged |
-| [resend-refused-by-a-lagging-node](resend-refused-by-a-lagging-node.md) | A node that lacked a block refused its requests, or called them unknown |
-| [resent-skipped-request-was-overtaken](resent-skipped-request-was-overtaken.md) | A resent request was overtaken by its successor |
-| [results-damaged-everywhere](results-damaged-everywhere.md) | Results that are damaged everywhere were not recomputed |
-| [resumed-streams](resumed-streams.md) | Resumed streams never became live |
-| [rollback-damaged-index](rollback-damaged-index.md) | Release 0.3.0 accepted a newer data directory, and hid its blocks |
-| [runs-of-stalling-leaders](runs-of-stalling-leaders.md) | Three stalling leaders in a row |
-| [scrub-rate-below-setting](scrub-rate-below-setting.md) | The scan for damage ran far below its configured rate |
-| [short-spikes-exhaust-dispute-credit](short-spikes-exhaust-dispute-credit.md) | Two short spikes used up an oracle's dispute credit |
-| [single-holder-fetched-last](single-holder-fetched-last.md) | An archive fetched last what only one upstream held |
-| [skipped-request-after-its-successor](skipped-request-after-its-successor.md) | A skipped request executed after its successor |
-| [skipped-requests-refused-all-clients](skipped-requests-refused-all-clients.md) | One client's skipped requests got every order refused |
-| [slow-leader-collapsed-the-admission-window](slow-leader-collapsed-the-admission-window.md) | One slow leader collapsed the admission window |
-| [slow-links-expired-accepted-orders](slow-links-expired-accepted-orders.md) | Accepted orders expired in bulk behind slow links |
-| [slow-receipt-peer](slow-receipt-peer.md) | A slow peer kept serving receipts, and large receipts were not served |
-| [snapshot-discarded-replayed-blocks](snapshot-discarded-replayed-blocks.md) | A snapshot below the end of the stored log stopped the catch-up |
-| [snapshot-download-skipped-lost-results](snapshot-download-skipped-lost-results.md) | A snapshot download skipped the replay that lost results needed |
-| [solvent-hedges](solvent-hedges.md) | Solvent hedges were liquidated, and drew on the fund |
-| [sparse-index-abort](sparse-index-abort.md) | A sparse index could abort every validator |
-| [stalled-reader-scans](stalled-reader-scans.md) | One stalled reader slowed every resumed stream |
-| [start-up-exit-codes](start-up-exit-codes.md) | Failed starts had the wrong exit code |
-| [start-up-query-delay](start-up-query-delay.md) | Faulty peers delayed a restarted validator's query |
-| [storage-memory-leads](storage-memory-leads.md) | Two suspected unbounded buffers in storage are bounded |
-| [storage-removals](storage-removals.md) | Why each removal in storage is safe |
-| [syncing-follower-failover](syncing-follower-failover.md) | A syncing follower stayed with an upstream that dropped its requests |
-| [truncated-sealed-segment](truncated-sealed-segment.md) | A node with a truncated segment looked complete |
-| [unanswered-reports](unanswered-reports.md) | A market traded at the old price after an honest report of a gap |
-| [unbounded-block-work](unbounded-block-work.md) | Ten requests stopped commits for 5 s |
-| [unbounded-replay-under-load](unbounded-replay-under-load.md) | A restart under heavy load replayed for tens of seconds |
-| [unconfirmed-answer-selection](unconfirmed-answer-selection.md) | Any endpoint could falsify an unconfirmed answer |
-| [undecided-requests-blocked-cancels](undecided-requests-blocked-cancels.md) | Undecided requests blocked cancels, and cancels blocked orders |
-| [undone-clock-step-blocked-an-account](undone-clock-step-blocked-an-account.md) | An undone clock step blocked an account |
-| [unequal-clock-steps](unequal-clock-steps.md) | A clock correction that split the validators |
-| [unexplained-segmentation-faults](unexplained-segmentation-faults.md) | Six unexplained segmentation faults |
-| [unfillable-premium](unfillable-premium.md) | An order that could not fill set the funding rate |
-| [unknown-after-a-timeout](unknown-after-a-timeout.md) | A node with slow peers called a committed request unknown |
-| [unknown-after-restart](unknown-after-restart.md) | A stored request was unknown just after a restart |
-| [unpruned-index-runs](unpruned-index-runs.md) | Index runs of pruned heights stayed on disk |
-| [unserved-inline-batch](unserved-inline-batch.md) | A vote for batches that the mempool had refused |
-| [useless-batches-filled-disks](useless-batches-filled-disks.md) | A faulty leader's useless batches filled idle disks |
-| [validator-behind-delayed-links](validator-behind-delayed-links.md) | A validator behind delayed links presented an old state as current |
-| [validator-without-votes](validator-without-votes.md) | An honest validator cast no vote for 30 s |
-| [verify-after-pruning](verify-after-pruning.md) | An intact backup of a pruning node did not verify |
-| [verify-missed-damage](verify-missed-damage.md) | A damaged backup verified |
-| [verify-missed-damaged-frames](verify-missed-damaged-frames.md) | A backup with destroyed votes verified |
-| [voting-reported-without-state](voting-reported-without-state.md) | `voting` was true on a validator without a state |
-| [web-page-missing-trades](web-page-missing-trades.md) | The web page was green while it was wrong |
-| [wrong-liquidation-price](wrong-liquidation-price.md) | A position was liquidated before its `liquidation_price` |
+| [abandoned-block-costs](bugs/abandoned-block-costs.md) | Blocks that never commit cost their leader nothing |
+| [absence-during-halt](bugs/absence-during-halt.md) | No client could report an absent order during a halt |
+| [age-of-a-segment](bugs/age-of-a-segment.md) | Age retention pruned the batches of a recent block |
+| [archive-follower-lost-available-history](bugs/archive-follower-lost-available-history.md) | An archive follower lost heights that its upstreams still had |
+| [attested-batch-overtook-its-predecessor](bugs/attested-batch-overtook-its-predecessor.md) | An attested batch was listed before its predecessor |
+| [backfill-beyond-own-retention](bugs/backfill-beyond-own-retention.md) | A node backfilled the history beyond its retention, and not that within it |
+| [bench-ignored-failures](bugs/bench-ignored-failures.md) | `bench` exited with 0 after failed checks |
+| [blocked-log-pipe](bugs/blocked-log-pipe.md) | A full log pipe froze a node that stayed ready |
+| [catch-up-assumed-short-round-trips](bugs/catch-up-assumed-short-round-trips.md) | Catch-up assumed short round trips |
+| [charges-for-other-validators-acts](bugs/charges-for-other-validators-acts.md) | Honest validators were charged for faulty ones' batches |
+| [checker-summed-book-frames](bugs/checker-summed-book-frames.md) | The checker allowed summed book frames for a reader that kept up |
+| [clock-steps-and-restarts](bugs/clock-steps-and-restarts.md) | Validators that disagreed on block time |
+| [closed-standard-descriptors](bugs/closed-standard-descriptors.md) | The log overwrote a segment |
+| [command-account-mixed-heights](bugs/command-account-mixed-heights.md) | `furrow account` printed several heights as one |
+| [command-failover](bugs/command-failover.md) | A cancel of `furrow order` never reached a working validator |
+| [command-order-after-later-cancel](bugs/command-order-after-later-cancel.md) | An earlier command's order rested after `cancel --all` |
+| [command-outage-check-delay](bugs/command-outage-check-delay.md) | The outage check delayed an order's failover |
+| [command-outcomes](bugs/command-outcomes.md) | `furrow order` reported failures of requests that executed |
+| [command-refusal-by-nearest-endpoint](bugs/command-refusal-by-nearest-endpoint.md) | The nearest endpoint alone refused an order |
+| [command-stale-state](bugs/command-stale-state.md) | `account` and `order status` showed the state of an isolated validator |
+| [command-unanswered-host-name](bugs/command-unanswered-host-name.md) | An unanswered host name delayed an order by 10 s |
+| [command-unconfirmed-state](bugs/command-unconfirmed-state.md) | The commands printed one endpoint's state |
+| [compaction-backlog](bugs/compaction-backlog.md) | A restart abandoned the compaction backlog |
+| [compaction-deleted-repairs](bugs/compaction-deleted-repairs.md) | Compaction deleted the repair of a damaged archive |
+| [compaction-dropped-unread-votes](bugs/compaction-dropped-unread-votes.md) | Compaction dropped the votes that it could not read |
+| [connection-eviction](bugs/connection-eviction.md) | Closed connections delayed new clients |
+| [cpp-client-response-limits](bugs/cpp-client-response-limits.md) | The C++ client could not receive a large result, and one endpoint could abort it |
+| [crash-loop-raised-no-alert](bugs/crash-loop-raised-no-alert.md) | A node that kept restarting raised no alert |
+| [damage-taken-for-torn-tail](bugs/damage-taken-for-torn-tail.md) | One bad bit deleted every later record |
+| [default-order-id-collision](bugs/default-order-id-collision.md) | Concurrent commands drew the same client order id |
+| [deferred-request-order](bugs/deferred-request-order.md) | Deferred requests left a connection's order |
+| [deleted-files](bugs/deleted-files.md) | A node whose files were deleted stayed ready |
+| [demotion-during-a-backlog](bugs/demotion-during-a-backlog.md) | Colluders during a backlog, and as successors |
+| [dialing-by-name](bugs/dialing-by-name.md) | One peer's name or address delayed every link |
+| [downloaded-state-served-before-durable](bugs/downloaded-state-served-before-durable.md) | A downloaded state was served before it was durable |
+| [early-request-overtaken-on-its-connection](bugs/early-request-overtaken-on-its-connection.md) | A request with the longest lifetime was overtaken on its connection |
+| [empty-websocket-fragments](bugs/empty-websocket-fragments.md) | Empty WebSocket fragments were read without a limit |
+| [expired-batch-reordered-requests](bugs/expired-batch-reordered-requests.md) | An expired batch reordered the requests around it |
+| [extrapolated-history-size](bugs/extrapolated-history-size.md) | After heavy load, backfill omitted history within `retention_bytes` |
+| [failed-starts](bugs/failed-starts.md) | Failed starts, or a lost index file, prevented every later start |
+| [failover-accepted-unanswered-requests](bugs/failover-accepted-unanswered-requests.md) | A follower's failover accepted orders after a quorum loss |
+| [false-flags](bugs/false-flags.md) | `order cancel --all=false` cancelled every order |
+| [false-report-worse-than-silence](bugs/false-report-worse-than-silence.md) | A false report did more harm than silence |
+| [fast-clock-node-dropped-orders](bugs/fast-clock-node-dropped-orders.md) | A validator with a fast clock was ready, and let orders expire |
+| [fetch-delay-demoted-honest-leaders](bugs/fetch-delay-demoted-honest-leaders.md) | The wait before a fetch demoted honest leaders |
+| [finality-frame-age](bugs/finality-frame-age.md) | Finality frames hid the age of a resumed stream |
+| [floods-refused-other-clients](bugs/floods-refused-other-clients.md) | A flood got a node's other clients refused |
+| [follower-acceptance-without-quorum](bugs/follower-acceptance-without-quorum.md) | A follower accepted orders that its upstream refused |
+| [follower-clock-step-suspended-upstreams](bugs/follower-clock-step-suspended-upstreams.md) | An undone clock step made a follower refuse every client |
+| [follower-kept-upstream-with-full-disk](bugs/follower-kept-upstream-with-full-disk.md) | A follower kept an upstream that refused every cancel |
+| [follower-resend-after-quorum-loss](bugs/follower-resend-after-quorum-loss.md) | A follower's resent cancel overtook an order after a short quorum loss |
+| [follower-resends-exceed-the-window](bugs/follower-resends-exceed-the-window.md) | A follower's resends exceeded the admission window, and were reordered |
+| [follower-resends-reordered-requests](bugs/follower-resends-reordered-requests.md) | A follower's resends executed after later requests |
+| [follower-stale-forwarding-result](bugs/follower-stale-forwarding-result.md) | A follower took an earlier copy's result for that of its resend |
+| [follower-stale-state](bugs/follower-stale-state.md) | A follower presented an old state as current |
+| [free-recorded-cancels](bugs/free-recorded-cancels.md) | Empty accounts filled the table of recorded cancels |
+| [full-disk-without-snapshot](bugs/full-disk-without-snapshot.md) | A retention limit did not recover a disk that filled before a snapshot |
+| [gap-blocked-older-backfill](bugs/gap-blocked-older-backfill.md) | One gap at the peers stopped the backfill of everything older |
+| [gap-exhausts-dispute-credit](bugs/gap-exhausts-dispute-credit.md) | A confirmed gap used up an honest oracle's dispute credit |
+| [handshakes-exhausted-descriptors](bugs/handshakes-exhausted-descriptors.md) | Idle connections to the peer port stopped a node with a low open file limit |
+| [hidden-commit-stalled-catch-up](bugs/hidden-commit-stalled-catch-up.md) | One sync answer stalled catch-up for 30 s |
+| [http-header-limit](bugs/http-header-limit.md) | An endless HTTP header exhausted the memory |
+| [input-aborts-gateway](bugs/input-aborts-gateway.md) | Client input reached assertions in Beast |
+| [invented-watches](bugs/invented-watches.md) | Invented watches stopped the fetching of other clients' receipts |
+| [isolated-validator-state](bugs/isolated-validator-state.md) | An isolated validator presented an old state as current |
+| [large-messages](bugs/large-messages.md) | Large results exhausted the memory, or could not be sent |
+| [late-cancel-work](bugs/late-cancel-work.md) | Late cancel-alls made a block take seconds |
+| [liquidation-backlog](bugs/liquidation-backlog.md) | Small positions delayed liquidations in another market |
+| [localnet-resume](bugs/localnet-resume.md) | A resumed localnet refused its own options, and discarded edits |
+| [losses-that-trading-permits](bugs/losses-that-trading-permits.md) | Two losses that no trading rule prevents |
+| [market-maker-cancelled-own-quotes](bugs/market-maker-cancelled-own-quotes.md) | The example market maker cancelled its new quotes |
+| [market-maker-stop-during-outage](bugs/market-maker-stop-during-outage.md) | The example market maker left its quotes when it was stopped during an outage |
+| [missed-alerts](bugs/missed-alerts.md) | Two alerts did not fire |
+| [new-size-limit-pruned-too-much](bugs/new-size-limit-pruned-too-much.md) | A new size limit pruned results that it covers |
+| [old-state-after-a-heal](bugs/old-state-after-a-heal.md) | A node served old state after a heal, or after a pause during a halt |
+| [operator-input-mismatches](bugs/operator-input-mismatches.md) | A proxy URL, an upgraded genesis and extreme settings |
+| [order-after-its-cancel](bugs/order-after-its-cancel.md) | An order rested after its sender's later cancel |
+| [order-commit-after-outage](bugs/order-commit-after-outage.md) | An order can commit long after its lifetime |
+| [order-lookup-budget](bugs/order-lookup-budget.md) | An order's status failed although the history was complete |
+| [orphaned-process-group](bugs/orphaned-process-group.md) | Commits during a quorum loss in one soak came from the harness |
+| [overlapping-copies-hid-damage](bugs/overlapping-copies-hid-damage.md) | A newer copy of a run's first height hid the run's damage |
+| [overload-test-limits](bugs/overload-test-limits.md) | Two limits of the overload tests were not met |
+| [oversized-batch-blocked-sync](bugs/oversized-batch-blocked-sync.md) | Sync could not carry everything that a chain can hold |
+| [oversized-batch](bugs/oversized-batch.md) | A certified batch that nobody served |
+| [packet-loss-backlog](bugs/packet-loss-backlog.md) | Ten seconds without a commit after packet loss |
+| [partition-during-a-snapshot-download](bugs/partition-during-a-snapshot-download.md) | A partition during a snapshot download delayed the rejoin by a minute |
+| [pinned-blocks](bugs/pinned-blocks.md) | A pin limit that only a commit freed |
+| [pruned-heights-reported-as-lost](bugs/pruned-heights-reported-as-lost.md) | A restarted node reported the heights that it had pruned as lost |
+| [publisher-clock-step](bugs/publisher-clock-step.md) | `publish-prices` kept a corrected clock step |
+| [publisher-pause](bugs/publisher-pause.md) | `publish-prices` dated old prices from the end of its own pause |
+| [python-account-stream-after-pruning](bugs/python-account-stream-after-pruning.md) | A new account's Python stream failed on a network that prunes |
+| [python-cancel-behind-paused-endpoints](bugs/python-cancel-behind-paused-endpoints.md) | A Python cancel expired behind paused endpoints |
+| [python-changing-state](bugs/python-changing-state.md) | Queries of changing state were slow, and unsafe for their callers |
+| [python-concurrent-queries](bugs/python-concurrent-queries.md) | Concurrent Python queries all timed out |
+| [python-dropped-cancel](bugs/python-dropped-cancel.md) | The Python client dropped a cancel after one refusal |
+| [python-dropped-revocation](bugs/python-dropped-revocation.md) | A refused key revocation was not resent |
+| [python-export-reordered-batch](bugs/python-export-reordered-batch.md) | Reading one request's id reordered a batch |
+| [python-false-endpoint-hides-events](bugs/python-false-endpoint-hides-events.md) | One false endpoint hid fills, or hung a Python stream or query |
+| [python-false-halt](bugs/python-false-halt.md) | The Python client inferred a halt wrongly, in both directions |
+| [python-false-snapshot-height](bugs/python-false-snapshot-height.md) | A confirmed answer had one endpoint's height |
+| [python-fetch-order-after-pruning](bugs/python-fetch-order-after-pruning.md) | `fetch_order` failed on a network that prunes |
+| [python-history-reported-as-pruned](bugs/python-history-reported-as-pruned.md) | The Python client reported history as pruned that a validator had |
+| [python-large-results](bugs/python-large-results.md) | A large receipt stopped the Python client's streams and history |
+| [python-oracle-burst](bugs/python-oracle-burst.md) | The example oracle publisher left an older price on the chain |
+| [python-oracle-pause](bugs/python-oracle-pause.md) | The example oracle publisher dated old prices as current after a pause |
+| [python-price-stream-audits](bugs/python-price-stream-audits.md) | A false endpoint omitted status changes, prices or part of a block |
+| [python-refused-request-executes](bugs/python-refused-request-executes.md) | The Python client reported requests as refused that then executed |
+| [python-request-order](bugs/python-request-order.md) | The Python client's requests took effect out of order |
+| [python-resent-schedule](bugs/python-resent-schedule.md) | A resent request cleared a trade key's later schedule |
+| [python-revocation-behind-addition](bugs/python-revocation-behind-addition.md) | A key rotation dropped the refused revocation |
+| [python-signal-and-fork-hangs](bugs/python-signal-and-fork-hangs.md) | `BlockingClient` hung in a signal handler and after a fork |
+| [python-slow-link-history](bugs/python-slow-link-history.md) | The Python client could not read fill history over a slow link |
+| [python-stale-queries](bugs/python-stale-queries.md) | Python queries returned an isolated validator's state, or another chain's |
+| [python-stream-audits](bugs/python-stream-audits.md) | One false endpoint falsified a streamed book, or hid one market's trades |
+| [python-stream-behind-paused-endpoints](bugs/python-stream-behind-paused-endpoints.md) | A Python stream waited at each paused endpoint |
+| [python-stream-misses-first-trades](bugs/python-stream-misses-first-trades.md) | A Python stream from now missed the trades before its first read |
+| [python-stream-replays-old-trades](bugs/python-stream-replays-old-trades.md) | A Python stream from now replayed old trades |
+| [python-stream-start-faults](bugs/python-stream-start-faults.md) | A stream without a cursor missed a fill, or never started |
+| [python-unconfirmed-state](bugs/python-unconfirmed-state.md) | The Python client believed one endpoint's state |
+| [read-errors](bugs/read-errors.md) | A failed read prevented a start, or made compaction delete good records |
+| [ready-without-history](bugs/ready-without-history.md) | A node was ready while it lacked its peers' history |
+| [reference-model-coverage](bugs/reference-model-coverage.md) | The comparison with the reference model missed rules |
+| [repair-dropped-downloaded-blocks](bugs/repair-dropped-downloaded-blocks.md) | The repair of an archived run dropped the downloaded blocks |
+| [repeated-pruning](bugs/repeated-pruning.md) | Pruning twice removed more than pruning once |
+| [replay-result-order](bugs/replay-result-order.md) | `replay` reported a reordering that the chain did not have |
+| [replay-truncated-sweeps](bugs/replay-truncated-sweeps.md) | A replay lost fills to the work limit |
+| [replay-undetected-work-limits](bugs/replay-undetected-work-limits.md) | `replay` omitted the fills of rows that a block's limits rejected |
+| [reported-commit-had-damaged-copy](bugs/reported-commit-had-damaged-copy.md) | A node reported a commit whose only stored copy was damaged |
+| [resend-refused-by-a-lagging-node](bugs/resend-refused-by-a-lagging-node.md) | A node that lacked a block refused its requests, or called them unknown |
+| [resent-skipped-request-was-overtaken](bugs/resent-skipped-request-was-overtaken.md) | A resent request was overtaken by its successor |
+| [results-damaged-everywhere](bugs/results-damaged-everywhere.md) | Results that are damaged everywhere were not recomputed |
+| [resumed-streams](bugs/resumed-streams.md) | Resumed streams never became live |
+| [rollback-damaged-index](bugs/rollback-damaged-index.md) | Release 0.3.0 accepted a newer data directory, and hid its blocks |
+| [runs-of-stalling-leaders](bugs/runs-of-stalling-leaders.md) | Three stalling leaders in a row |
+| [scrub-rate-below-setting](bugs/scrub-rate-below-setting.md) | The scan for damage ran far below its configured rate |
+| [short-spikes-exhaust-dispute-credit](bugs/short-spikes-exhaust-dispute-credit.md) | Two short spikes used up an oracle's dispute credit |
+| [single-holder-fetched-last](bugs/single-holder-fetched-last.md) | An archive fetched last what only one upstream held |
+| [skipped-request-after-its-successor](bugs/skipped-request-after-its-successor.md) | A skipped request executed after its successor |
+| [skipped-requests-refused-all-clients](bugs/skipped-requests-refused-all-clients.md) | One client's skipped requests got every order refused |
+| [slow-leader-collapsed-the-admission-window](bugs/slow-leader-collapsed-the-admission-window.md) | One slow leader collapsed the admission window |
+| [slow-links-expired-accepted-orders](bugs/slow-links-expired-accepted-orders.md) | Accepted orders expired in bulk behind slow links |
+| [slow-receipt-peer](bugs/slow-receipt-peer.md) | A slow peer kept serving receipts, and large receipts were not served |
+| [snapshot-discarded-replayed-blocks](bugs/snapshot-discarded-replayed-blocks.md) | A snapshot below the end of the stored log stopped the catch-up |
+| [snapshot-download-skipped-lost-results](bugs/snapshot-download-skipped-lost-results.md) | A snapshot download skipped the replay that lost results needed |
+| [solvent-hedges](bugs/solvent-hedges.md) | Solvent hedges were liquidated, and drew on the fund |
+| [sparse-index-abort](bugs/sparse-index-abort.md) | A sparse index could abort every validator |
+| [stalled-reader-scans](bugs/stalled-reader-scans.md) | One stalled reader slowed every resumed stream |
+| [start-up-exit-codes](bugs/start-up-exit-codes.md) | Failed starts had the wrong exit code |
+| [start-up-query-delay](bugs/start-up-query-delay.md) | Faulty peers delayed a restarted validator's query |
+| [storage-memory-leads](bugs/storage-memory-leads.md) | Two suspected unbounded buffers in storage are bounded |
+| [storage-removals](bugs/storage-removals.md) | Why each removal in storage is safe |
+| [syncing-follower-failover](bugs/syncing-follower-failover.md) | A syncing follower stayed with an upstream that dropped its requests |
+| [truncated-sealed-segment](bugs/truncated-sealed-segment.md) | A node with a truncated segment looked complete |
+| [unanswered-reports](bugs/unanswered-reports.md) | A market traded at the old price after an honest report of a gap |
+| [unbounded-block-work](bugs/unbounded-block-work.md) | Ten requests stopped commits for 5 s |
+| [unbounded-replay-under-load](bugs/unbounded-replay-under-load.md) | A restart under heavy load replayed for tens of seconds |
+| [unconfirmed-answer-selection](bugs/unconfirmed-answer-selection.md) | Any endpoint could falsify an unconfirmed answer |
+| [undecided-requests-blocked-cancels](bugs/undecided-requests-blocked-cancels.md) | Undecided requests blocked cancels, and cancels blocked orders |
+| [undone-clock-step-blocked-an-account](bugs/undone-clock-step-blocked-an-account.md) | An undone clock step blocked an account |
+| [unequal-clock-steps](bugs/unequal-clock-steps.md) | A clock correction that split the validators |
+| [unexplained-segmentation-faults](bugs/unexplained-segmentation-faults.md) | Six unexplained segmentation faults |
+| [unfillable-premium](bugs/unfillable-premium.md) | An order that could not fill set the funding rate |
+| [unknown-after-a-timeout](bugs/unknown-after-a-timeout.md) | A node with slow peers called a committed request unknown |
+| [unknown-after-restart](bugs/unknown-after-restart.md) | A stored request was unknown just after a restart |
+| [unpruned-index-runs](bugs/unpruned-index-runs.md) | Index runs of pruned heights stayed on disk |
+| [unserved-inline-batch](bugs/unserved-inline-batch.md) | A vote for batches that the mempool had refused |
+| [useless-batches-filled-disks](bugs/useless-batches-filled-disks.md) | A faulty leader's useless batches filled idle disks |
+| [validator-behind-delayed-links](bugs/validator-behind-delayed-links.md) | A validator behind delayed links presented an old state as current |
+| [validator-without-votes](bugs/validator-without-votes.md) | An honest validator cast no vote for 30 s |
+| [verify-after-pruning](bugs/verify-after-pruning.md) | An intact backup of a pruning node did not verify |
+| [verify-missed-damage](bugs/verify-missed-damage.md) | A damaged backup verified |
+| [verify-missed-damaged-frames](bugs/verify-missed-damaged-frames.md) | A backup with destroyed votes verified |
+| [voting-reported-without-state](bugs/voting-reported-without-state.md) | `voting` was true on a validator without a state |
+| [web-page-missing-trades](bugs/web-page-missing-trades.md) | The web page was green while it was wrong |
+| [wrong-liquidation-price](bugs/wrong-liquidation-price.md) | A position was liquidated before its `liquidation_price` |
+| [mistyped-recipient](bugs/mistyped-recipient.md) | A mistyped recipient lost the transfer |
+| [maintenance-check-counted-links](bugs/maintenance-check-counted-links.md) | The maintenance check counted links |
+| [refetched-batches-blocked-orders](bugs/refetched-batches-blocked-orders.md) | Refetched batches blocked all orders after a restart |
+| [short-disk-replayed-the-chain](bugs/short-disk-replayed-the-chain.md) | A power loss on a short disk replayed the chain |

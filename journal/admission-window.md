@@ -154,3 +154,37 @@ Each was disabled in turn. One failing test is named.
 | Longer claim period | `WaitsLongerForClaimsWhileOwnChecksAreSlow` |
 | Shorter wait once listed | `BlockShortensTheWaitForClaims` |
 | Extra checkers | `ChecksMoreBatchesWhilePeersWithholdTheirClaims` |
+
+## Details at release 0.5.0
+
+### The window
+
+The capacity is the recent peak commit rate, whether signatures, execution, disks or links limit it. Without a queue that rate shows
+only the load, so the window has three stages:
+
+1. It is fully open while the validator's own requests commit within the *target delay*. A burst or a step in the load refuses nothing.
+2. Once one is late or overdue, the validator is *congested*, and the window holds the *tolerated delay*. The capacity counts as at least
+   the *usual load*, because at such rates faulty leaders are the likelier cause, and no refusal would speed them up.
+3. While clients offer noticeably more than commits, the window narrows to 85% of one target delay, and the excess is refused at once. A
+   network that cannot commit the usual load needs long rounds, and keeps up to two and a half.
+
+Narrowing alone causes no first refusal: the backlog must also grow by a quarter. Time in which the chain waits for a proposal is no sign of overload, because
+the certificate before it shows that the voters have finished. That time neither narrows the window nor ages the peak, and the window grows by twice the part of it for which the
+validator's oldest request has waited, up to 5 s. Two local observations override the stages:
+
+- A backlog at the validator's own signature checkers overrides both the usual load and an earlier peak, which may stem from cheaper requests.
+- While one of its batches is overdue, a validator sends its peers a *probe* behind its batches. If at most f answer within 500 ms + 6 U, its uplink is saturated, and the window is full until a probe is answered in time.
+
+So a steady load near the capacity is not refused merely for being slow. The price is that the requests from the first moments of a
+sudden overload wait longer: about one target delay for each multiple of the capacity. The delay is an aim, not a bound;
+[performance.md](../docs/performance.md) has measurements.
+
+Four rules divide a full window:
+
+- No other author counts for more than the validator's own uncommitted bytes. Each thus gets a max-min fair share, and a flood at
+  one validator gets no other's clients refused. A sudden flood by at most f authors, or a [throttled](../docs/unexecuted-requests.md#authors) one, does not count.
+- A validator also keeps its own unlisted bytes within its share of the window, because others cannot see batches that queue in its uplink.
+- The orders of *small clients* may exceed the window a little, and have a reserve beyond that. A flood from one address thus gets no
+  order of the validator's small clients refused.
+- Cancels and oracle prices may exceed the window further, and have a *reserve* beyond that. The gateway decides which requests
+  get these priorities; see [api.md](../docs/api.md#cancels-and-oracle-prices).

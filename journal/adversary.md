@@ -79,3 +79,43 @@ Both fallbacks of the timer needed a commit or 34 expired terms. The real run's 
 
 False alarms: probe orders of unfunded accounts, which blocks now skip; a `cancel_all` charged as much as an order; and a leader's vote
 that first left inside its QC after a bit had flipped on its disk.
+
+## Details at release 0.5.0
+
+### The behaviors
+
+| Behavior | Effect |
+|---|---|
+| `equivocating_proposals` | Sends two blocks at one height to two groups, later each to the other group, and collects votes for both |
+| `late_proposals`, `empty_proposals`, `partial_proposals` | Delays by up to 1 s; lists no batch; sends to some peers |
+| `stale_parents` | Builds a fork on an old QC, or proposes every height of its term on one parent |
+| `early_proposals` | Extends each new block before its QC exists, with a different chain for each of two groups, some on a parent that does not exist |
+| `partial_votes` | Sends each vote to random peers, which can then form a QC that the leader lacks |
+| `repair_floods` | In each round, sends all peers copies of the proposal and requests for its certificates, parent and batches |
+| `unopened_heights` | Proposes at a height that no certificate has opened |
+| `withheld_certificates` | Shows a QC to some peers or to none |
+| `forged_authors` | Lists an invented batch in the name of each other validator |
+| `withheld_proposals` | Stays connected, and neither sends nor relays a proposal |
+| `stretched_terms` | Holds each proposal for `--proposal-delay-ms` (200), or until an honest validator suspects it |
+| `censored_batches` | Lists one junk batch and nothing else |
+| `minimal_proposals` | Waits for `--proposal-delay-ms`, and then lists only the overdue batches that voters require |
+| `withheld_payloads` | Lists `--invented-batch-count` (512) batches in its term's last block. No accomplice gives them to an excluded validator. |
+| `unavailable_payloads`, `understated_sizes` | Sends the excluded validators another block: one of 4,096 batches that do not exist; one that declares 1 byte for each batch of `--flood-batch-bytes` |
+| `expensive_blocks` | Fills its term's last two blocks with `cancel_all` actions, up to the genesis limits |
+| `late_certificates` | Hides one QC of its term until after the view change |
+| `repeated_batches` | Lists one batch many times, or its own committed batches again |
+| `late_batches` | Gives a batch to the leader, and to the others 20 ms after the block that lists it |
+| `false_hand_overs` | Names a random successor for its own term or an accomplice's next one, and may hide a block and its QC from any successor; as a successor, proposes nothing |
+| `silence` | Stays connected and sends nothing |
+| `false_timeouts` | Suspects and times out every honest leader at once; tells starting validators that it may have opened any term |
+| `selective_votes` | Votes only for its accomplices' blocks, and broadcasts useless votes so as not to count as silent |
+| `withheld_votes`, `equivocating_votes`, `false_state_hashes` | Does not vote; votes twice; signs a wrong state hash |
+| `stale_certificates` | Reports an old QC in timeouts and in answers to the start-up query |
+| `withheld_batches` | Sends batches to some peers, also when asked for them |
+| `forged_orders`, `replayed_orders` | Batches altered or unaltered copies of others' requests |
+| `false_hints`, `false_validity_claims` | Hints at batches that do not exist; calls every batch valid |
+| `false_sync_data` | Corrupts, delays or drops sync messages, and corrupts or drops receipts for peers |
+| `slow_snapshots` | Keeps asking every peer to pin a snapshot, and serves one piece of its own every 4 s |
+| `false_client_replies` | Changes prices in pending and committed results; reports an accepted request as refused |
+| `corrupt_messages` | Also sends each message with one random field changed, signed again |
+| `floods` | In each block interval, sends junk batches, requests and forged certificates to all peers |

@@ -26,3 +26,14 @@ The first version kept each interval's segments in a vector. A start with 770,00
 That start now takes 10 s, and the node then has 700 MiB resident, against 337 before.
 
 The log writer took 0.60 ms of CPU per block before and 0.57 after, in single runs of four validators at about 107 blocks a second.
+
+## Details at release 0.5.0
+
+### Readers
+
+The *catalog* maps heights to segments. Its readers, the gateway among them, take an immutable *view* of it, and each component has its own
+cache of indexes and decoded blocks. A change publishes a new view, which shares all unchanged tree nodes with the old one. No thread
+therefore waits for another's lookup or I/O, and only a start visits every segment.
+
+A view may name a segment that has since been compacted or pruned. The read then fails and is repeated with the current view. A reader that
+finds damage publishes a view without those heights. While they have no other copy, the read is repeated every 5 s, because its error may pass.

@@ -116,7 +116,7 @@ A 10-minute soak had no commit for 7.2 s, with a killed leader and a liar among 
 An unrelated localnet on the same machine stalled in the same seconds, which points to CPU starvation; the cause was not isolated further.
 
 An 18-minute soak reported commits from 25 s into a 30 s quorum loss. The logs of all three paused validators resume within 5 ms of one another, so a SIGCONT from
-outside the run had restored the quorum. The kernel [sends one](orphaned-process-group.md) when the soak's shell exits. The fault injector now records a loss only for as long as it sees the validators stopped.
+outside the run had restored the quorum. The kernel [sends one](bugs/orphaned-process-group.md) when the soak's shell exits. The fault injector now records a loss only for as long as it sees the validators stopped.
 
 ## Earlier soaks
 
@@ -169,3 +169,28 @@ difference was not isolated.
 
 On eight cores, `history` took 52 to 65 s for each shard of 2.5 million requests, and `chain` 218 s for 9.0 million actions in
 6.0 million requests. The next chain's faults ran meanwhile, on other ports of the same machines.
+
+## Details at release 0.5.0
+
+### Cost of each step
+
+The table gives one run of each step with 6 workers, on a shared 32-core machine with a load average of about 60. The chain had 4 validators,
+6,200 heights and 370,000 actions in 340,000 requests. The times grow in proportion to the requests and the heights.
+
+| Step | Elapsed time | CPU time |
+|---|---|---|
+| `history` | 8 s | 21 s |
+| `streams`, with 185 streams | 11 s | 34 s |
+| `chain`, whose model runs in one process | 30 s | 96 s |
+| `disk`, for one directory | 6 s | 6 s |
+
+### The injected faults
+
+| Fault | What happens |
+|---|---|
+| Leader killed or paused; f killed | The others must keep committing. Then the stopped ones restart or resume. |
+| Quorum lost | f + 1 are killed, or paused with their sockets open. One returns, which makes exactly a quorum. |
+| All killed | The disks are read before the restart. |
+| Rapid restarts | 12 random restarts, at most 300 ms apart |
+| Old, empty or damaged disk | A backup is restored; the directory is deleted and the download interrupted; or bytes are overwritten and the log truncated. |
+| Full disk | The validator must refuse orders below its free space threshold, and stop when a write fails. |

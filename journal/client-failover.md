@@ -1,6 +1,6 @@
 # Failover that keeps an account's order
 
-Status: partly superseded by [order-lifetime](order-lifetime.md).
+Status: partly superseded by [order-lifetime](order-lifetime.md) and [cpp-client-sessions](cpp-client-sessions.md).
 
 A refused order now fails after its immediate failovers. The failover itself is as described.
 
@@ -49,3 +49,25 @@ Through those five faults the load generator resent 4,140 of 1.72 million reques
 The C++ client believed one validator's `refused` or `expired`. It now needs `f + 1`, as Python does. `furrow bench` sets that number
 to 1 on purpose: a false claim can only worsen its report, and confirming each shed request with 34 validators would multiply the
 overload that it measures.
+
+## Details at release 0.5.0
+
+### When the Python client leaves an endpoint
+
+When the client leaves an endpoint, it sends all of the account's undecided requests to the next one.
+
+| The client leaves an endpoint that | After |
+|---|---|
+| Disconnects, redirects, sends an invalid proof, refuses a request, or reports `expired` or `unknown` early | No delay |
+| Answers no ping | 200 ms plus about two measured round trips |
+| Delivers no result | About twice the measured commit latency, and at least 200 ms |
+| Is behind | Its blocks arrive over a second after higher ones were proven by other endpoints |
+| Is distant | A current endpoint shows less than half its round trip, and 20 ms less |
+
+Consecutive timeouts double, up to `failover_timeout_s`. While the client is in use, it asks about three endpoints a second for
+their status, and for a proof if they claim a new height. Between requests it verifies one block every 5 s. Failures are logged to the logger `furrow`.
+
+### When `furrow order` uses further endpoints
+
+A request without a result after eight block intervals, or 3 s if that is less, goes to `f + 1` further endpoints at once. An order that the connected endpoints refuse waits for those that are
+still connecting, for up to 2 s or half of its lifetime. Each order, payment and new trade key has a session of its own, so that a no-op with its number can prove that it did not execute.

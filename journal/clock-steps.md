@@ -31,3 +31,19 @@ all clocks, and executed no order for five minutes; the simulator reproduces it.
 
 Following the step once clients' requests agree with it was rejected: any client, or an oracle publisher on a validator's machine, would defeat the
 protection.
+
+## Details at release 0.5.0
+
+### Validators that cannot see a step
+
+A validator that starts after the step cannot see it, so those that ignore it report their time to all peers. With more than f
+reports it ignores the step too, until the same deadline. A validator whose clock has prevented its votes for
+most recent blocks reports `"voting": false`.
+
+Steps can differ in size and start time. A validator that ignores no step answers reports with its own time, provided that a QC has confirmed its clock since it started.
+More than f answers that agree with a step end its timeout.
+
+Disconnected validators count among the f, so fewer messages suffice while the quorum needs one of their senders. Such answers end the timeout of a step that is no longer than that timeout.
+A validator that has just started uses the time of such reports, for at most the timeout, but neither keeps nor repeats it.
+
+A step below the [threshold](consensus-design.md#constants) is followed at once. If it is undone, block time is ahead for the length of the step, which is a [known issue](../README.md#known-issues).

@@ -113,5 +113,62 @@ that are rejected as `below_min_notional`, a reason that it cannot decode; the p
 | The first run of the checker | The oracles' shard started late, and reading the disks after the power loss outlasted the load. |
 | The second | A wrong setting kept 33 validators from starting. It gave the same verdict as the third, which had the same fault, except that `complete_streams` held. |
 
-The third run of the checker is in [docs/testing.md](../docs/testing.md#crashes-a-partition-and-a-power-loss). Its book stream had no change at height 352,
+The third run of the checker is [below](#crashes-a-partition-and-a-power-loss). Its book stream had no change at height 352,
 where two were expected, and six at height 357, where five were. The recording was not kept. The checker now compares a book frame with the sum over the heights that it covers.
+
+## Fault tests of release 0.3.0
+
+These runs used release 0.3.0 on the shared cluster.
+
+### Crashes, a partition and a power loss
+
+One chain went through a 20% price drop and the faults below, at 10,000 orders/s with 100,000 resting orders. Only 67 of its 100 validators ran, 33 of
+them with libsodium, beside two followers. The checker read its 580,000 committed requests.
+
+| Fault | Measure | Bound | Result |
+|---|---|---|---|
+| A partition for 30 s; a power loss on every machine | The last acceptance of an order | 1 s | 0.6 s |
+| | From the heal or the restart to the commit of a new order | 5 s | At most 1.8 s |
+| The power loss | Disks with each block that a client had heard, before any restart | 67 | 67 |
+| 104 restarts, 9 with an empty disk and 4 with an old one | The longest time to a vote | 30 s | 2.6 s |
+
+That run is not a pass: it also killed 33 of the 67 without declaring the quorum loss, and the checker did not yet allow summed book frames.
+So it says nothing about `commits_resume` in that period or about `complete_streams`. The other 17 promises held.
+
+### Colluding validators
+
+The network had four sites with round trips of 70 to 215 ms, 8 ms of jitter, 0.05% loss and 1 Gbit/s and 4 vCPUs per machine. Every third validator
+ran `furrow-liar --lie-percent 100`, with all 33 as `--accomplices`. The daily load went to the honest validators, on a book of 200,000
+orders. Each row is one run of 10 to 40 s, in which the load generator verified the proofs. The independent checker was not run.
+
+| `--behaviors` | Longest gap between commits; bound 5 s | p50 | p99 |
+|---|---|---|---|
+| `withheld_votes,withheld_certificates,partial_proposals` | 3.4 s | 1.6 s | 4.3 s |
+| `withheld_payloads,selective_votes` | 0.8 s | 1.3 s | 2.2 s |
+| `unavailable_payloads,selective_votes` | 0.7 s | 1.4 s | 2.1 s |
+| `censored_batches,stretched_terms` | 4.1 s | 1.8 s | **4.9 s; the target is 3.5** |
+| `silence`, from its onset | 2.6 s | 1.6 s | 3.8 s; 2.3 s after 20 s |
+| Those 33 crashed | 1.3 s | 1.4 s | 2.6 s |
+
+In the first row 99.89% of the orders committed, with the censors 99.94%, and otherwise all. The censors had a new chain. The other rows ran in this order on one chain, so later ones gained from earlier demotions.
+
+### Soak results
+
+`soak.py --duration-s 360 --seed 13 --max-gap-s 6` ran with release 0.3.0 on a shared 32-core machine, with jemalloc's heap profiler on: 7 validators, of which 1 lied, and a follower,
+at 1,000 orders/s with 5 per signature and 5,000 resting orders.
+
+| Measure | Result |
+|---|---|
+| Verdict | All 19 promises hold. |
+| Random faults | 53 |
+| Heal to a new commit: median; slowest | 0.4 s; 0.8 s |
+| Last order accepted after a quorum loss | 0.82 s |
+| Rejoin: median; slowest | 0.5 s; 2.5 s |
+| Memory of the validator that was never restarted | 43 MiB at first, and 96 at the end, still rising |
+| Most memory of any honest validator | 107 MiB |
+
+Two longer soaks of that release had violations: 7.2 s without a commit, and commits during a declared quorum loss. The first's likely cause, a starved machine,
+is [unconfirmed](checker.md#two-soaks-with-violations). In the second the paused validators had resumed: the kernel sends them SIGCONT when the soak's shell exits, so start a background soak with `setsid`.
+
+The final check takes about a seventh of the soak's duration. The largest parts of the memory growth are bounded caches that were still filling, mainly that of
+segment indexes; [the journal](memory-growth.md) has the profiles.

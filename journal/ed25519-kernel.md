@@ -118,3 +118,34 @@ No processor that lacks AVX-512 was at hand for this comparison. Intel's have fe
 
 Batch verification was left until [later](batch-verification.md). It needs the cofactored equation, which accepts signatures that the
 released rule rejected, and the profile on 100 machines showed the executor as the first limit.
+
+## Details at release 0.5.0
+
+### The kernels and the key cache
+
+Each signature occupies one lane of a vector: eight with AVX-512, and four with AVX2. A field element has five limbs of 51 bits. Only the
+multiplier differs: IFMA splits a product of two limbs exactly, and AVX2 does so with two floating-point fused multiply-adds, in the default
+rounding mode. The sources are compiled once for each. An element's type carries the limb bound, so a formula that could overflow does not
+compile; `field_limbs.h` has the proofs. Both scalar multiplications use signed comb tables (`comb_table.h`) and share their doublings. The checks of a call
+share their field inversions, in slices of up to 512.
+
+| Table | Size | Additions | Doublings | Used for |
+|---|---|---|---|---|
+| Base point | 288 KiB | 24 | shared | every check |
+| Small | 864 B | 65 | 63 | any key; building it takes a square root and 192 doublings |
+| Large | 12 KiB | 39 | 18 | pinned keys and the most frequent keys |
+
+#### The key cache
+
+| `Ed25519VerifierOptions` | Default | Meaning |
+|---|---|---|
+| `use_vector_kernel` | `true` | `false` forces libsodium |
+| `use_avx512` | `true` | `false` forces the AVX2 kernel |
+| `key_cache_capacity_bytes` | 16 MiB | 1/16 frequency sketch, 1/4 large tables (328 keys), the remainder small tables (11,600 keys) |
+| `pinned_keys` | none | keys with a permanent large table outside the capacity; a node pins the validators' keys |
+
+About an eighth of the capacity is allocated at startup. A key is admitted with a small table from its third recent use,
+and with a large table from its 64th. In a full set it must also be more than twice as frequent as the key it evicts.
+Frequencies are halved after every 2 million checks at the default capacity. The cache's hash is keyed per process, so a
+client cannot target another key's set. A flood of new keys costs the uncached time per check. The cache never affects a
+verdict. `get_key_cache_statistics` reports checks, misses and cached bytes.

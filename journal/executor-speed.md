@@ -101,3 +101,45 @@ is also the only check that the store holds the certified state, so it stays. Ad
 The profile is now flat. Tree searches take about 27%, the account lookup 2 to 7%, decoding and the replay filter 5 to 14%, and receipt encoding 4%.
 Moving the last two to other threads would save no CPU time in total, and would delay pending results or keep decoded batches in memory.
 `cancel_order_by_id`, deposits, trade keys and the new level of a `replace_order` are not prefetched; the benchmark's flow has none of them.
+
+## Details at release 0.5.0
+
+### Figures of release 0.4.0
+
+The benchmark runs the default workload of `furrow bench` over 1 million accounts, 400 markets and 2 million resting orders, with three
+blocks in flight, an oracle update each second and a request lifetime of 10 s. It leaves out signature checks. The cases `execute_plain_blocks` and
+`execute_plain_daily_load` send the flow of `--plain-flow` instead. These figures are for that flow on release 0.4.0: the
+median and range of three runs on a 32-vCPU AMD EPYC virtual machine without AVX-512, which ran up to ten cases at a time and nothing else.
+
+`execute_daily_load` has 200 actions in each 10 ms block. Its figures are the CPU milliseconds to execute, hash and commit one block; a
+node reports the elapsed time as `furrow_block_processing_seconds`.
+
+| 30 s period | p50 | p99 |
+|---|---|---|
+| Before a 20% price drop | 0.62 (0.60-0.66) | 0.91 (0.85-1.16) |
+| After it, with 100,000 liquidations | 0.86 (0.82-0.89) | 3.08 (3.04-4.31) |
+| The next | 0.84 (0.82-0.89) | 1.42 (1.30-1.69) |
+
+`execute_blocks` with 20,000 actions in each 100 ms block, in nanoseconds per action:
+
+| Actions per request | Threads | Executor, elapsed | Executor, CPU | Hasher, CPU | Batch checker, CPU |
+|---|---|---|---|---|---|
+| 1 | 1 | 1780 (1742-1814) | 1789 | 471 | 202 |
+| 1 | 4 | 1193 (1176-1322) | 1972 | 508 | 209 |
+| 10 | 1 | 1195 (1188-1199) | 1203 | 317 | 54 |
+| 10 | 4 | 865 (844-909) | 1340 | 350 | 55 |
+| 10, with 80% in one market | 4 | 750 (661-785) | 1235 | 321 | 54 |
+
+These runs precede the [deferred lookups](deferred-lookups.md), which save up to a tenth.
+Execution alone thus handles 840,000 actions per second at one per request, and 1.16 million at ten. The state takes 430 to
+570 MiB in these cases. That includes the shadow layers and the request log, but not the state tree or the request log's index.
+
+| Resting orders | Snapshot before compression, MiB | Reading it, s | Restoring it on four threads, s |
+|---|---|---|---|
+| 2 million | 122 | 0.18 (0.17-0.20) | 0.49 (0.46-0.88) |
+| 20 million | 555 | 0.87 (0.87-0.88) | 2.63 (2.61-3.51) |
+
+[journal/page-undo-log.md](page-undo-log.md), [journal/flat-rules.md](flat-rules.md), [journal/executor-pipeline.md](executor-pipeline.md),
+[journal/state-design.md](state-design.md), [journal/executor-speed.md](executor-speed.md),
+[journal/parallel-execution.md](parallel-execution.md) and [journal/execution-capacity.md](execution-capacity.md)
+compare the designs that were tried.

@@ -40,3 +40,28 @@ stopped at the first unanswered forwarding. An upstream that omitted one answer 
 58,884 requests over 98 minutes in a component test. The deadline now belongs to the oldest unanswered forwarding, which also covers
 answers that arrive in order but fall behind, and the failover takes 3 s. Requests that expired before their review escaped it in
 the same way, so they are now kept until it.
+
+## Details at release 0.5.0
+
+### When a follower is current
+
+A follower does not take an upstream's word that it is current. While it has had no commit for 2 s and four block intervals, or its latest block is older than that plus the four blocks until the next commit, by its own clock,
+`/readyz` and queries of the current state answer `syncing`, also if the chain has halted. It subtracts its clock's lead over the chain, up to `max_clock_skew_ms`, which it
+measures at the commit that arrived soonest. A faster clock counts as lag, except a step of over 8 s that the chain too ignores.
+
+### Leaving an upstream
+
+The follower's gateway checks each request, and its forwarder sends it to one upstream over the peer link, in one message
+per `min_block_interval_ms`, or per 10 ms if that is shorter. It leaves that upstream, and logs why, in these cases:
+
+| The upstream | The follower |
+|---|---|
+| Loses its link or refuses all orders | Uses the next one. |
+| Reports a nearly full disk | Uses it only if no upstream admits orders, and then for cancels and oracle prices. |
+| Reports that its disk's reserve is used up too | Does not use it. |
+| Leaves any one request unanswered for 3 s, even if it answers others | Does not use it for 2 s. |
+| Calls a request invalid that the follower has checked, as a validator with a slow clock does | Does not use it for 30 s, or until its own clock steps back and shows the request to be invalid. |
+| Refuses or delays over a tenth of a second's requests | Moves to an upstream that has not failed in the last 10 s, if there is one. |
+
+A request is delayed if it has not committed after one block interval plus twice the time in which blocks currently commit, so
+a slow chain is not blamed on the upstream. While the follower syncs, the limit is 2 s plus four block intervals.

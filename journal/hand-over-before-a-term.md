@@ -48,3 +48,24 @@ figures above predate this. Two costs remain:
 
 - If all the fast validators are faulty, only the overdue rule bounds their censorship.
 - The one stall without a demotion per suspension can now directly follow another leader's stall, so a gap can be one view timeout longer.
+
+## Details at release 0.5.0
+
+### The two ways, and what faulty validators could do
+
+- **Before the term.** The leader of heights 13 to 16 sends a signed `HandOver` to the leader of heights 9 to 12. That one names the successor in
+  block 11, its second-to-last, and shows the signature. The successor then proposes block 13 on the QC of block 12. On any other parent, the
+  scheduled leader does. A validator whose execution is far behind thus costs no view change.
+  A crashed or silent leader costs none either: each validator that finds it so signs a `HandOver` to the present
+  leader, and a quorum of those replaces the missing signature.
+- **Within the term.** An earlier block of the term names the successor, which leads the rest of it.
+
+| Faulty validators could | But |
+|---|---|
+| Get an honest validator demoted, as its successor or by naming it | If a term times out after its hand-over was certified, neither leader is demoted. The votes for the block before the change go to both leaders, so the successor cannot hide its QC. After its first QC, the successor for a whole term is an ordinary leader. |
+| Hide the QC of block 12, so that two leaders split the votes for block 13 | That QC proves that a quorum had the one for block 11. Every later branch therefore records the hand-over, and demotes nobody for that term. |
+| Stall without a demotion in these ways | Such a timeout suspends hand-overs for many terms. A leader may still name itself for the next term, because it is demoted if that term fails. |
+| Take an honest validator's term | That needs its signature, or those of a quorum that would otherwise time it out. |
+| Lengthen a term | A successor within the term inherits its timer. |
+| Let a demoted validator lead, or delay the recovery from a view change | A demoted validator cannot be named, and a successor leads only after a QC that commits a block. |
+| Attract honest leaders' terms and stretch them, or censor in them | They are chosen only while their own rounds are short, and no more often than honest validators that are nearly as fast. If all the fast validators are faulty, they get most terms, and only the [overdue rule](../docs/consensus.md#censorship) bounds their censorship. |

@@ -1,6 +1,6 @@
 # Liquidating a hedge while mark prices lag
 
-Status: partly superseded by [solvent-hedges](solvent-hedges.md).
+Status: partly superseded by [solvent-hedges](bugs/solvent-hedges.md).
 
 ## Problem
 

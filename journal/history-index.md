@@ -60,3 +60,43 @@ At a million orders a second the index would take a fifth of a core and about 30
 One lost range made every older result `unknown`. The search by time used only the highest range of heights, and lookups and the
 indexer stopped at the first unreadable block. The search now returns an interval, which is a gap if the time falls into one, and the
 others step over gaps wherever that cannot change the answer.
+
+## Details at release 0.5.0
+
+### Keys and maintenance
+
+| Key | A block has it if | Used by |
+|---|---|---|
+| Request id | it has the request's receipt | The status of a request after its expiry |
+| Order id divided by 256 | it assigns an id of that range | The `filled_quantity` of a closed order |
+| Order id | it closes, replaces or reduces the order | The status of an order |
+| Account and client order id | it closes or fills such an order | The same, by client order id; an order's average price |
+| Account | an event names it | Its order history and its stream |
+| Account's ledger | its collateral changes | Its ledger |
+| Account's triggers | a trigger order of it fires or is cancelled | Its trigger history |
+| Withdrawal | there is one | The stream of withdrawals |
+| Account and market | it has a fill there | Its funding, and its ledger in one market |
+| Market, for each of fills, mark prices and funding | it has such an event | A market's history |
+
+An entry has 64 bits: a 40-bit fingerprint of the key, then the block's height as an offset in its run. The fingerprint is XXH3
+with a seed that only the node knows. A collision costs one needless block read. The fingerprint of an account and market ends with the market's 12 bits,
+so the index can list an account's markets.
+
+A run also stores *market records*, because a candle would otherwise need every block of its interval: each market's trades by minute and by hour, and its funding.
+A query combines those of the runs with the blocks that no run covers, and says so if that exceeds its read limit.
+
+#### Maintenance
+
+A *run* holds the sorted entries of one range of heights. Once per second of block time, or per 2 MiB of results, a background
+thread does the following.
+
+1. It removes damaged runs, those without a stored block, and the oldest ones once their last block is pruned.
+2. It indexes up to four runs' worth of blocks, the latest first, in memory. A run has at most 2,048 heights and about 131,072
+   entries. New blocks come first; the rest of the quota indexes history that an earlier release stored or that sync downloaded.
+3. It merges 16 adjacent runs of one level into a file of the next, up to level 3, and writes at most 8 MiB for each merge.
+
+It writes no file that would leave less than `storage.nearly_full_free_bytes` free. `storage.retention_bytes` counts the
+index; `furrow_history_index_bytes` gives its size.
+
+A validator does none of this while the results exceed 8 MiB/s, or about 150,000 orders/s, and catches up when the load falls. A follower
+always indexes.

@@ -38,3 +38,25 @@ run. The whole chain was slower than without the fault (45 / 80), and 30 orders 
 
 **Not solved.** `expired` waits for the node's own state. A faulty primary that delays each receipt by just under the retry timeout is not
 replaced. A slow node whose consensus thread is late too does not know that it lags.
+
+## Details at release 0.5.0
+
+### The mempool of a validator that lags
+
+The chain runs at the pace of its fastest quorum, so some validator is always behind. It still receives every proposal, and their
+certificates say what has committed. The mempool follows those, not the local execution, and so keeps accepting requests while the
+validator lags or catches up. It stays on the inline route for as long as it gets the proposals' inline batches. If it has missed the block that committed one of its batches, it offers
+the batch again, and more than f peers' answers tell it of the commit. Its gateway
+[gets the results from a peer](../docs/gateway.md#a-node-that-is-behind).
+
+### The gateway's admission without a current state
+
+A request is refused for its account, key or allowance only by a state that includes every commit known at its arrival. If the
+state is a little behind and would refuse, the request waits for it, and so do the connection's later requests.
+
+Likewise, a node that has just started holds submissions until it has a quorum of links, or until a timeout.
+
+A *stale* state refuses nothing. What it cannot approve is admitted optimistically, and counts against the client's share of a budget until
+a receipt proves that it executed. If it expires instead, it counts for a further penalty time. So does a request that turns out to have
+committed before it arrived, which a current state would have recognized. Honest traffic thus uses the budget only while it is in
+flight, and a flood exhausts its own share, after which it is refused as `syncing`.

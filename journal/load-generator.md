@@ -90,3 +90,34 @@ Another distortion remains. The generator does not retry a refused cancel, so un
 
 Two faults of the generator appeared on 100 validators. It chose its number of lanes from `--rate` alone, and fell 305 ms behind during
 a step to five times that rate. And a failed query in the final liquidation check discarded the report of a five-minute run.
+
+## Details at release 0.5.0
+
+### The order mix
+
+| Share of actions | Action | Price |
+|---|---|---|
+| 18% + 18% | A maker cancels one of its *standing* orders and places another, post-only | 110 to 500 ticks behind the mid price; a quarter up to 20,000 |
+| 12% | A maker replaces a standing order | The same |
+| 21% + 21% | An order, cancelled within 250 ms | Within 11 ticks of the mid price |
+| 3% | An order that rests until it is filled or 20 s pass | The same |
+| 7% | An immediate-or-cancel order | Crosses by 11 ticks |
+
+The mix follows an hour of Nasdaq order messages, and the shares by distance follow Bitstamp's BTC/USD book. At the default price of
+100,000 ticks, orders are for $15 to $1,500. The busiest accounts, one per 100 standing orders, are the makers. A standing order keeps
+its `client_order_id`, market and side, so any number of runs can share one preload. Each run starts from the prices that the previous one left.
+
+### Reactions to faults
+
+| Event | Reaction |
+|---|---|
+| A connection closes, or is silent for `--response-timeout-ms` | Its open requests go elsewhere. It is redialled every 250 ms. |
+| An endpoint is silent or slow while others commit | Its requests move to another endpoint, in order. The timeout follows the measured latency, from 200 ms to `--resend-timeout-ms`. |
+| Refused as `no_quorum`, `consensus_stalled`, `recovering`, `syncing` or `disk_full` | The endpoint is avoided for 500 ms. The request goes to another, unless all are refusing. |
+| Refused as `overloaded` | Final. The endpoint is avoided for 100 ms. |
+| A cancel fails or is resent | The requests that name it in `after` are signed and sent again. |
+| A session's request has less lifetime left than a commit takes | It is not sent again, or at all. |
+| A later request of the session executes first | Skipped, as that request's receipt proves |
+| An invalid proof, a malformed frame or an early `expired` | A violation, also in the preload, unless `--tolerate-lies`. The endpoint is avoided for 60 s. |
+| A message over 16 MiB | The connection is closed. The limit grows 16-fold once `f + 1` endpoints, or all, have exceeded it. |
+| No final status 5 s after the request's expiry | Counted as `unanswered`, or `unknown` if a validator said so |

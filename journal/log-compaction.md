@@ -52,3 +52,16 @@ larger results was not measured alone.
 The first estimate of the gain compared a segment's size with the batches of its own commits. But its last batches are committed in the
 next segment, so they looked like waste, and removing that segment made the next one look wasteful too. A test of large blocks found every
 segment rewritten. The estimate now counts the committed batches that are located in the segment.
+
+## Details at release 0.5.0
+
+### Compaction
+
+A background thread moves each sealed log segment and its results into the open archive segment, at `compaction_bytes_per_s`
+(32 MiB/s). It skips a segment that would shrink by less than `min_compaction_gain_percent` (10), which happens with blocks of over
+768 KiB. It waits while a snapshot needs the thread or the log grows at more than half of its own rate, and catches up afterwards.
+
+An archive keeps every committed block, its results, and every vote and proposal that the validator recorded. It stores *runs* of
+up to 64 blocks or 1.25 MiB, each compressed and with one certificate. A block's proof then consists of that certificate and the
+headers that lead to it, and reading one block decodes its whole run. Batches that no committed block lists are dropped, so a
+faulty validator cannot fill the history with them. A segment in which a read has failed is not compacted, nor is one whose batches it may need, or one with a damaged vote or proposal. An earlier archived copy is read before it replaces a source.

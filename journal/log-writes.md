@@ -101,3 +101,27 @@ A round also used to take two fsyncs, one for the commit and one for the vote, a
 The certificate holds only the hash of the block's invalid-signature list, so a block with an invalid signature still needs its own
 fsync. So does a commit whose parent is not yet in the log: rebuilding that one would leave a gap. A node whose execution lags by a whole
 round therefore takes two fsyncs per round, as before.
+
+## Details at release 0.5.0
+
+### Writing
+
+- Large batches are written when they arrive, and their write-back starts at once, so the fsync before the vote has little to do.
+- Each batch is written once. Blocks refer to it by segment and offset. A commit likewise refers to its block's record and to the safety record
+  that holds its certificate, if both are in its segment.
+- A proposal waits for no fsync. The leader's vote or timeout in the previous term has durably reserved its whole term, and a restart
+  forfeits that reservation.
+- A commit is reported only once it would survive a power loss, but it can share the fsync of the round's vote. A commit that arrives
+  first waits up to 1 ms for the vote. One that arrives second is reported at once if the durable safety record holds its certificate
+  and its block has no invalid signature, because a restart can derive the commit from that record. Any other commit gets its own
+  fsync, so a round takes one or two.
+- While the log grows by less than `max_prezeroed_bytes_per_s` (16 MiB/s), it overwrites a spare file. The fsync then skips the file
+  system's journal and takes about a third of the time. Spares start at about 4 MiB and double up to 32 MiB. The first few are filled
+  with zeros; the later ones are compacted or pruned log segments, whose old records fail the new file's checksums. A large
+  group of records is padded to the end of its page, so that the next fsync does not write that page again.
+- Each log segment starts with a checkpoint: the last safety record, the uncommitted blocks, and up to 4 pieces of evidence
+  against each validator.
+- Only the last 16 MiB of a segment that is being written stay in the page cache. The snapshot stays whole, for a restart.
+- A failed write or fsync stops the node. Linux keeps the unwritten pages readable afterwards, so a start evicts each unsealed segment
+  from the page cache before it reads it.
+- Behind a stalled disk, consensus stops executing and sync stops at its window, so the waiting commits take bounded memory.

@@ -51,3 +51,24 @@ would settle who is at fault, at the cost of up to n signature checks before eac
 
 A link that stays up loses nothing, so nearly every resent byte was a duplicate. An exponential backoff would have delayed the few that
 mattered. An offer of digests costs 32 bytes per batch and one more round trip.
+
+## Details at release 0.5.0
+
+### What a voter accepts and can serve
+
+**A voter accepts only what can be served.**
+
+| Accepted | Limit on serving it | Relation |
+|---|---|---|
+| A batch of 256 KiB | A bulk message of 4 MiB | A response holds at most 256 KiB, or one batch. |
+| A block of 4,096 batches | The digests in a request, and per second | One request covers a block. |
+| A block of `max_block_bytes` | One peer's share of the uplink; half of its send queue | Both are checked before a batch is added, so they can delay a fetch but never prevent it. |
+| A branch of `max_uncommitted_bytes` | Twice that is fetched and executed at a time | No budget applies to a certified block. |
+
+A request says how many responses its sender has received, so a retry gets no copy of a batch that is still in flight from that peer.
+
+### The budget for blocks that never commit
+
+A block that never commits is charged to its leader. The budget is four times `max_block_bytes`, at least 8 MiB, and refills by 1 KiB/s and by the size of each
+block that the leader commits. A voter does not fetch, store or check an uncertified block that exceeds it. The small blocks that restore commits after a
+view change are exempt, so an honest quorum commits whatever the balances. A leader that has signed two blocks at one height gets neither that exemption nor the credit.

@@ -1,6 +1,6 @@
 # The first report of a gap pauses its market
 
-Status: partly superseded by [unanswered-reports](unanswered-reports.md).
+Status: partly superseded by [unanswered-reports](bugs/unanswered-reports.md).
 
 ## Problem
 

@@ -20,7 +20,7 @@ waits for the proof or the expiry.
 At first, an order that two endpoints had refused went to `f + 1` at once, as an invalid request does. With 4 validators that never
 happens. With more, one correct validator accepted the order while another accepted only the cancel-all behind it, and the order rested
 although it was reported as refused. A temporarily refused request now goes to one endpoint at a time. The Python client stopped after
-four, which can all be faulty, and [now tries `f + 1`](python-refused-request-executes.md).
+four, which can all be faulty, and [now tries `f + 1`](bugs/python-refused-request-executes.md).
 
 A request with a cancel and an order counts as an order, because it is signed as a whole. The example maker therefore sends a
 separate cancel-all after a failure.

@@ -95,3 +95,24 @@ misses the target of 5 s from a restart to a commit at 20 million.
 Reaching 2,000,000/s needs parallel rules. The cancel and passive phases make no fills, so equity is constant in them and they are
 the place to start, but the benchmark's makers send good-till-cancel orders, which are in the last phase.
 `cancel_order_by_id` is not looked up ahead, so it makes the rules' thread update the order id indexes itself.
+
+## Details at release 0.5.0
+
+### What the other threads do
+
+The executor's thread limits the [capacity](../docs/execution.md#performance). At high rates the executor therefore runs only the rules on its
+own thread, and gives the rest to `execution.executor_thread_count` threads in all:
+
+| When | Work on the other threads |
+|---|---|
+| Before the block is ordered | Look up each request's account, and find the requests that are repeated |
+| Ahead of the rules | The admitter's thread decodes the requests |
+| Behind the rules | The publisher's thread encodes the receipts and appends to the request log |
+| After the block | Copy and hash the changed pages, divided by snapshot chunk, on half as many threads |
+| In a snapshot restore | Verify and write the chunks, rebuild the indexes, and hash the state, on twice as many threads |
+
+The rules see the requests in the block's order, so events and state hashes do not depend on the number of threads.
+
+Several threads take more processor time in total. A block uses them only if it has at least 4,096 actions, and either arrives at
+150,000 actions per second or more while a core of the machine is idle, or has a checked block waiting behind it.
+`furrow_execution_parallel_blocks_total` counts these blocks. The threads sleep at all other times, and the simulator starts none.

@@ -74,3 +74,49 @@ Peers that synchronize their bursts can still occupy the thread for the time of 
 
 Lengthening the 1.5 s heartbeat would save about 0.3 of 32 cores, by estimate, and slow the detection of a single failed
 lane.
+
+## Details at release 0.5.0
+
+### Failure detection
+
+| Event | Time |
+|---|---|
+| A heartbeat is sent | After 300 ms without a write on either lane, and at least every 1.5 s |
+| A closed or reset socket takes the link down | At once |
+| Silence on both lanes takes it down | After 750 ms, plus the round trip up to 200 ms |
+| The failure of one lane alone takes it down | After 3 s. Heartbeats announce the bulk bytes sent, so that lane needs none of its own |
+| A peer is dialled again | Every 200 ms, or four times per connect timeout if that is less often, until an attempt connects; every second if it refused the key, chain or version |
+| A TCP connect is abandoned | After 400 ms or 1.5 times `max_round_trip_ms`, whichever is longer; three times that on every eighth attempt |
+| A handshake is abandoned | After 3 s. The dialer waits at least twice its connect timeout |
+
+Each attempt starts a lookup of the peer's DNS name on a thread of its own, and uses the last answer without waiting. Attempts alternate between
+the address that last worked and each address in turn.
+
+A dead link is closed with a TCP reset, so the peer on a one-way path learns of it too. Timeouts count 50 ms ticks, and
+do not count while this node is not reading the lane; a stall here is therefore never attributed to a peer. A bulk write
+replaces a heartbeat only if all earlier bulk data has been acknowledged. Heartbeats echo each other's timestamps, which
+gives the round trips from which consensus derives its timeouts.
+
+### Congestion control
+
+Packet loss cuts CUBIC's rate on a wide-area link far below the load, and it recovers slowly. Once data has queued for over 100 ms on a bulk connection that
+has retransmitted, that connection therefore switches to BBR (kernel module `tcp_bbr`). The Debian package loads and permits it from the next boot on.
+Without BBR, the link is closed and dialled again once the loss has ended for 1.5 s while the queue would take longer than that, unless the round trip has grown by a quarter or the
+connection has delivered less than its largest message.
+
+The leader hears from every validator in every round. Inline requests and hand-overs therefore wait up to `network.request_hold_us` for the vote,
+and share its packet.
+
+### Limits for one peer
+
+| Resource | Limit | When it is reached |
+|---|---|---|
+| Unsent messages to one peer | 2 MiB control, 32 MiB bulk | The link is closed |
+| Unsent messages of one lane to all peers; a broadcast counts once | 96 MiB | The link with the longest queue is closed |
+| One peer's messages that components have not handled, each counted with 1 KiB extra | 16 KiB control, 1 MiB bulk, plus one message | That lane is not read until they are |
+| One peer's frames per second, with a burst of 600 | Control: 100 plus 16 per `block_interval_ms`. Bulk: 300 plus 4. Each lane has 2 + 32 / n more per `min_block_interval_ms` | That lane is not read for 50 ms |
+| One peer's control bytes per second, with a burst of 2 MiB | 2 MiB plus 96 KiB per `min_block_interval_ms` | The same |
+| One peer's decoded control bytes per second at normal priority | 512 KiB, with an equal burst | Of all such peers, one has a turn per poll of the sockets, until at most 4 s after the excess |
+| One connection's turn on its thread | 192 KiB control, 256 KiB bulk | The other connections get a turn |
+| Unfinished incoming handshakes | 256, plus two per peer; at most a quarter of the open file limit | The oldest from the address with the most is dropped |
+| New links from one peer | One per 50 ms | The connection is dropped |

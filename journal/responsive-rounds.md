@@ -69,3 +69,11 @@ Longest gap between commits, and share of the orders committed, in one run each:
 | Unavailable payloads | 2.5 s, 99.5% | 3.1 s, 99.98% |
 
 Whether the second row is a regression or a different leader schedule was not examined. No cluster run includes cbfd4c2 or 10b11db.
+
+## Details at release 0.5.0
+
+### The round time
+
+The *round time* is the lower tercile of the recent times from a proposal to its QC, which faulty leaders cannot move. The view
+timer, the relays and the mempool all derive their times from it. If it far exceeds what message delays and the blocks' actions
+explain, processors are short. Leaders then pause for the excess, so that fewer and larger rounds leave more time for requests.

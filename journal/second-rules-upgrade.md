@@ -46,3 +46,22 @@ was rejected, because a change to any visited account can invalidate it. The sca
 only where those reach the impact notional. That change was not timed by itself. A chain with 300,000 resting orders and 15 s of
 swinging prices took 2.6 s of CPU to restart on release 0.2.0, 2.8 s to upgrade with its conversion, and 0.3 s to restart afterwards.
 That was one run.
+
+## Details at release 0.5.0
+
+### The conversion and its code
+
+The live exchange has only the current rules, and earlier ones are frozen copies. Versions 3 and 4 share one layout of the state. The first block of a
+later layout converts its parent's state. The old rules export logical records of accounts, positions,
+orders and executed requests, and the block's rules import them into a second store. The first store stays until such a block
+commits, so a fork can still return to an old block. A snapshot's first page names its rules version, and the certified state
+hash covers that page.
+
+| Code | Job |
+|---|---|
+| `src/migration/v4` | Versions 3 and 4, with their own actions, events and parameters |
+| `src/migration/v2` | Versions 1 and 2, on the containers of version 4 |
+| `src/migration/records`, `import.cpp` | The logical records, and their import under the current rules |
+| The rest of `src/migration` | `LegacyRules`, the only interface to the frozen code, and the conversion of a genesis |
+| `src/validator/execution/upgrading_state.cpp` | Sends each block to its rules, and converts the state between them |
+| `src/protocol/block.cpp` | The old encodings of a block, which its id depends on |

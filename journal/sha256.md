@@ -43,3 +43,19 @@ AMD EPYC without AVX-512:
 |---|---|---|
 | A 256-byte message, ns | 234, 242, 225 | 131, 130, 130 |
 | The hasher, ns per order in blocks of 20,000 | 721, 727, 715 | 508, 511, 497 |
+
+## Details at release 0.5.0
+
+### Hashing speed
+
+libsodium verifies in 50 to 76 µs, and signs in 17 to 23 µs. SHA-256 on the IFMA machine:
+
+| Message bytes | `compute_sha256`, ns | `compute_sha256_many`, ns per message |
+|---|---|---|
+| 65 | 116 to 141 | 65 to 67 |
+| 256 | 322 to 329 | 110 to 116 |
+| 4,096 | 3,750 to 4,060 | 1,560 to 1,650 |
+
+`compute_sha256` hashes one message with OpenSSL. `compute_sha256_many` hashes six or more messages in 16 vector lanes, optionally after a common prefix; a lane takes the next message as soon as its own ends.
+A call in which one message is much longer than all others together leaves 15 lanes idle and is slower than individual calls. Without AVX-512, it interleaves two messages on the SHA extensions if the processor has them.
+The figures are from `crypto_benchmark` on one vCPU of a busy Zen 5 virtual machine, over three runs.

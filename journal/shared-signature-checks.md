@@ -49,3 +49,12 @@ processor, and waiting for claims delays `pending` results by up to 100 ms.
 
 The first choice was a fixed threshold of 60,000 requests/s. It never helped a processor without the vector kernel, and with responsive
 rounds the wait for claims delays commits too. [admission-control.md](admission-control.md) has the runs.
+
+## Details at release 0.5.0
+
+### The rules
+
+Each batch's digest assigns it to f + 1 connected validators and a few *spare checkers*. They tell those that asked which batches
+they found wholly valid. The others skip a batch's checks once f + 1 distinct peers have claimed it, because one of them is
+honest, and check it themselves if the claims do not come in time. A validator's first request gets the claims of recent checks too. While more than f share checks, each waits longer if its own checks queue, since its
+peers' do too. While many batches get too few claims, up to f more validators check each one.

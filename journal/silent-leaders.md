@@ -32,5 +32,5 @@ so a distant leader counted them in its round trip to a quorum, and did not hand
 
 **Test.** `FaultyLeaderTest.SilentValidatorsCostLittleMoreThanCrashedOnesWithoutPacketLoss`, whose scenario fails without the fix.
 
-Two of the 12 seeds with loss still fail. Seed 9 has 1,196 against 942 ms, and passes without loss. Seed 6 has [four silent leaders in a row](runs-of-stalling-leaders.md#what-remains) within 10 s of the start, when no validator counts as silent yet, and
+Two of the 12 seeds with loss still fail. Seed 9 has 1,196 against 942 ms, and passes without loss. Seed 6 has [four silent leaders in a row](bugs/runs-of-stalling-leaders.md#what-remains) within 10 s of the start, when no validator counts as silent yet, and
 takes 6 s. Without that grace period it took 4.9 s, but a restarted validator has no vote to broadcast. Ending the period at a validator's first later QC did not help.

@@ -101,3 +101,47 @@ Seeds 1 to 100,008 at `3f70160` had six failures, none of safety. All six are in
 | `--validators 7 --first-seed 300001` | 2,500 | 2 | 0 |
 | `--scenario behavior_pairs` | 666 | 1 | 0 |
 | `--scenario wide_area --validators 16` | 6 | | 1, in which four faulty leaders in a row exceed 5 s |
+
+## Details at release 0.5.0
+
+### What a seed chooses
+
+| Choice | Values |
+|---|---|
+| Validators, without `--validators` | 100 for multiples of 500; 14 to 49 for other multiples of 100; otherwise 4 to 13, mostly 4 to 7 |
+| Genesis | Both commit rules; a block interval of 250, 100 or 25 ms; a fixed cadence, or responsive rounds at least 5 or 20 ms apart; blocks of at most 256 KiB or 24 MiB; terms of 4, 5 or 8 heights |
+| Network | Five sites, with a longest round trip of 0.5, 5, 50 or 200 ms; uplinks of 0.1, 1 or 10 Gbit/s. Every message passes through the codec and the production rate limiter, and a full send queue closes its link. |
+| Machines | Each component wakes with its own delay, up to 10 ms; fsync takes 0.1 to 10 ms; a signature check takes 2 or 55 µs and an order 2 or 4 µs; clocks differ by up to 1 s |
+| Limits | Small segments, snapshot intervals, quotas and sync windows; pruning, relaying and shared signature checks on or off |
+| Orders | Six thinly funded accounts on two markets, with resends, transfers, oracle jumps, funding and liquidations |
+
+Each fault phase ends with a heal, which in 40% of cases leaves exactly a quorum of honest
+validators connected.
+
+| Fault | Model |
+|---|---|
+| Partition | Silent, one-way or two-way, or random links. Messages wait as in TCP. After 0.5 to 0.8 s the link breaks and they are lost. A reachable host resets a half-open connection at its next heartbeat. |
+| Connection reset, extra delay | Up to 600 ms per message |
+| Split views | The proposals of some terms are lost. A QC whose demotions give the next term another leader is hidden until that term has votes. |
+| Crash, pause, stalled component | Any number of validators. A broadcast can reach only some peers. |
+| Power loss | Of some or all hosts, at a random time, around a chosen file operation, or just after a restarted host has replaced its snapshot. Unsynced data is cut or has zeroed sectors, and any unsynced directory change can be lost. |
+| Slow machine | Processing, wakeups and fsyncs take 2 to 10 times as long. Once a second the process is also preempted, for up to that factor times 100 ms. |
+| Slow, full or failing disk | Up to 300 ms per fsync; a partial append; an I/O error |
+| Lost disk | Empty, restored from an old copy, or with a flipped bit |
+| Clock step | 3 s to 1 h in either direction, on at most f hosts |
+
+### The safety checks
+
+Safety is checked on every message.
+
+| Promise | Check |
+|---|---|
+| Agreement | Every commit and snapshot restore has the header, and so the state hash, of the one committed chain. One block is certified per height. |
+| Shadow states leave no trace | Each header equals that of an executor that sees committed blocks only. A pending block commits or is retracted. |
+| One signature per height | An honest key signs one proposal and one vote per height, both for the same block, across restarts and disk losses. Its votes obey the lock and the commit rule. |
+| A vote means "on my disk" | When a vote leaves, the bytes of the vote, the block, its uncommitted ancestors and their batches would survive a power loss. So would a proposal's reservation and a timeout's opening certificate. |
+| Committed is final | Each report has a valid proof, and its block is durable on a quorum. After a restart the validator proves it again, and has every result that it reported, or the snapshot and blocks that recompute it. Byzantine validators and those that have lost a disk count as copies. |
+| Requests | Each executes at most once and before its expiry. A refused or forged one never executes. |
+| Sequence numbers | Order ids, trade ids and account sequences have no gap or repeat. |
+| Memory | The mempool, the batch cache, the shadow states and the queues between components stay within their limits. So does the total that a process has allocated, which the simulator counts in `operator new`. |
+| Disk | An honest disk holds no more than the requests, results, blocks and certificates of the run account for, plus each faulty author's budget. |

@@ -66,3 +66,17 @@ still lower one would send a whole snapshot over a slow link in place of far few
 Deltas cannot help, because the old release wrote the snapshot. One local run took 14.9 s: 2.3 s to scan segments of up to 256 MiB, 5.4 s to restore and
 replay under the old rules, 4.9 s to convert, and 2 s of view changes. The conversion added orders to the books and indexes one by one. It now loads
 them in bulk, like a restore, and takes 3.1 s. With a snapshot period of 5 s set on the old release as well, the pause was 7.9 s.
+
+## Details at release 0.5.0
+
+### When a snapshot is written
+
+A full snapshot starts a new file once the deltas are as large as the last full one, or number 128. It also follows a start and a restore.
+A background thread writes at `snapshot_write_bytes_per_s` (32 MiB/s).
+
+| Trigger | Rule |
+|---|---|
+| `snapshot_interval_bytes` (2 MiB) of batches since the last one, counting 2 KiB more per block | Checked once per `snapshot_period_s` (5 s), at a phase that depends on the validator's index |
+| The same, and 80,000 actions for each second of the period | At once, and a full snapshot follows the last delta at once. A restart therefore replays 400,000 actions plus those that commit while a delta is written, or else those that commit while two snapshots are written. |
+| `snapshot_interval_blocks` (100,000) blocks | The first interval is scaled by 0.5 to 1.5 according to the index |
+| A snapshot was downloaded, the stored one is damaged, or an upgrade has converted the state | At once |

@@ -139,3 +139,24 @@ cores, which gives stable ratios on a shared machine but inflated times. Executo
 
 Decoding, the replay filter and receipt encoding are about 13% of the executor's time, and could move to other threads at no saving in
 total CPU time. The rest is the exchange's indexes, of which the largest, by client order id, is about 16%. Matching runs on one thread.
+
+## Details at release 0.5.0
+
+### The store
+
+All state is in sparse tables of fixed-size records (`src/exchange/state/table.h`), of two kinds.
+
+| | Hashed tables | Derived tables |
+|---|---|---|
+| Content | Accounts, orders, positions, sequence numbers, the request log | Indexes over them: price levels, queues, lookups by id and key |
+| In the state hash and snapshots | Yes | No: rebuilt after a restore |
+| Storage | An array of 256-byte pages | An array of units of 1 to 5 cache lines |
+
+Both are updated in place. A shadow layer's first write to a cache line or unit appends its old content to an undo log. A discard copies that
+back, and a promoted layer's log is freed once no view needs it. Every step takes time proportional to the layer's changes, whatever the size of the state.
+
+The gateway and execution's snapshot reader read a view of a committed layer, without a lock and without delaying the executor.
+Storage and sync never hold a view: they ask for a pin, and receive copies of its chunks as messages.
+A reader, like the hasher, copies the newest content and undoes the later layers. A query's view retains the undo logs of all
+later layers, so it is held for about a second at most. A snapshot or a proof in several parts instead gets a copy of each hashed page that
+changes, however long it lives.

@@ -14,7 +14,7 @@ self-demotions and censorship.
 | A restarted validator's abstention, and any refusal after 5 s without a commit, counted as a miss | Only faulty leaders' terms do. [failed-terms](failed-terms.md) has what that uncovered. |
 | An honest validator could demote itself | No honest validator may be demoted. |
 | The stable phase waited up to 5 s for links | It does not wait, and links redial by themselves. |
-| The stable phase waited up to 30 s for every validator's execution backlog | It does not wait. No seed of over 10,000 then had a refusal or an honest leader's demotion. A [directed test](demotion-during-a-backlog.md) has one. |
+| The stable phase waited up to 30 s for every validator's execution backlog | It does not wait. No seed of over 10,000 then had a refusal or an honest leader's demotion. A [directed test](bugs/demotion-during-a-backlog.md) has one. |
 | Two regression tests of hidden terms ran only without hand-overs | They run with and without. With hand-overs, 24 other seeds pass too. |
 | A faulty leader's blocks could fill the disk with any declared size | They add nothing to the bound, beyond the faulty validators' budgets. |
 | One behavior and 16 seeds were dropped from their tests, and one process test used only the fixed cadence | All are back. |

@@ -131,3 +131,148 @@ of that node skipped it by a snapshot. The step now starts at 1.
 With 20 million orders, the gap was just below the limit at the start and above it once the stored snapshot was restored. The node then
 downloaded a second state: 44 s, at 1.9 times its peers' memory. The rule that a gap must exceed the last snapshot's size now covers the stored
 one too.
+
+## Details at release 0.5.0
+
+### When sync acts
+
+The target is the highest verified certificate that commits a block. It comes from the disk, from consensus, and from the
+`CommitAnnouncement` that each peer sends when a link opens. A follower subscribes to one for every commit.
+
+| Situation | Action |
+|---|---|
+| Start | `syncing` until the node has reached what its disk and a quorum reported. A follower needs one peer's report. |
+| A target is unreached for 200 ms + 1 interval | Download blocks. The wait is four times as long if execution already has them, and zero for a follower. |
+| A target is unreached for 2 s + 4 intervals, or is that far ahead when the download starts | Also report `syncing`, which refuses queries of current state. A target that is also 512 heights ahead does so at once. |
+| The lag is within 400 ms + 2 intervals again, or for a follower within six round trips, up to 1.8 s + 3 intervals | Stop reporting `syncing` |
+
+The sources are the stored snapshot, the stored log, and then peers' blocks. While it is `syncing`, the node asks all peers each
+second for their height, the size of their snapshot, and the bytes of log that it lacks. It tries a snapshot from its peers instead if
+most answers meet one of these conditions. The *threshold* is `snapshot_sync_gap_bytes` (64 MiB), or the size of a snapshot that it has just restored if that is larger.
+
+| Condition | Why |
+|---|---|
+| The gap's bytes exceed the threshold. | |
+| The snapshot is smaller than a gap of 512 heights or more, which exceeds the threshold with 8 KiB added per height. | Small blocks cost round trips and execution. A smaller snapshot is faster on any link. |
+| The same whatever the threshold, if the answers take over 100 ms and nothing commits meanwhile. | A halted chain may need this distant validator. |
+| After 1 s of executing downloaded blocks, the rest would take over twice as long as a snapshot. The gap must exceed an eighth of the setting, with those additions. | Execution is the limit. A snapshot counts as 2 s plus its size at the best rate measured, at most 48 MiB/s, and as no faster than the last attempt. |
+
+It also tries one if peers lack the next block for 3 s, or for 30 s if more than f of them claim to have it. At start, the stored snapshot is read
+at once, but its last chunk waits up to 500 ms for the answers, so that a snapshot that is too old is not restored in vain. For a gap of over 512
+heights, the first request for blocks waits up to 600 ms for them. None of this needs the chain to be committing.
+
+A machine that always executes more slowly than the chain grows takes one snapshot after another. That bounds its lag, but it does not vote steadily.
+
+Two cases keep to the blocks although the gap is large:
+
+| Case | Until |
+|---|---|
+| A power loss took results of stored blocks above the stored snapshot. Every peer may lose them too, and a downloaded state would replace the only one from which they can be recomputed. | The replay has recomputed them, or backfill has stored a peer's copy. If the replay needs a block that neither the disk nor a peer has, the node takes a snapshot. |
+| A follower's limit on age or size is above its upstreams' | The upstreams lack one of the blocks |
+
+A peer's announced certificate also goes to consensus, so a validator executes a block that it voted for instead of skipping it.
+
+### Blocks
+
+A server merges its commits into chains of up to 16 blocks or 4 MiB, so the requester checks fewer certificates than there are
+blocks. Execution skips the requests' signature checks, because the invalid-signature list is certified, and stops the node if
+its own result differs from a header. It commits up to 32 blocks of under 4,096 actions together, and computes only the last one's state hash.
+
+At most `window_bytes` (64 MiB) of blocks are requested or waiting to be stored, plus the blocks up to the next certificate. A
+chain with more than `max_uncommitted_bytes` + 128 MiB between certificates counts as a lie.
+
+Two sizes are a peer's choice or claim: the length of a chain, and the bytes of a result page that spans several slices.
+The node asks another peer when a chain exceeds 64 blocks, or such a page exceeds 256 KiB. Honest sizes
+can be larger, so every third such response doubles the limit. Only a randomly chosen peer's delay changes the timeouts.
+
+A chain may omit headers, or end in a certificate that no honest peer has seen. So while the next commit is incomplete, the node asks another peer
+for its headers every 250 ms. The answer proves an omission, or splits the chain at earlier certificates. Only data for that commit counts as progress.
+
+### Snapshots
+
+1. The node asks all peers for a snapshot. Each *pins*, that is retains, the state of the first commit in the next 2 s period of
+   block time, so all honest peers choose the same one, and answers with that commit's certificate. If the chain has not committed
+   for 500 ms + 4 intervals, a peer pins its current state.
+2. The node takes the first height that more than f peers offer, because one of them is honest. After a timeout it takes the offer of
+   the peers that have failed it least often. In the first attempt that timeout is 3 s once more than f peers have offered any height, and
+   500 ms + 4 intervals while the chain commits nothing.
+3. It downloads the manifest and the chunks from those peers in parallel, and renews their pins every 2 s. Execution verifies the
+   manifest against the certified state hash, and each chunk against the manifest.
+
+An attempt is abandoned, with the reason in the log, in these cases:
+
+| Case | What follows |
+|---|---|
+| No source is left, or no valid piece arrives for 60 s | Blocks are tried for 3 s, and then another snapshot. |
+| A quorum is connected but no source is, and the last piece is older than the download's duration up to that piece | The same. |
+| At most f sources are left, others have made offers, and the rate is below 4 MiB/s after 3 s | Other peers are tried. The node's own link may be the limit, so each failure of the same sources quarters the rate required of them. |
+| Half of the sources have released the pin although they were connected | The next attempt asks for a reserved pin: the first commit of a minute, and after that of ten minutes. |
+
+The next attempt keeps every verified chunk that has not changed.
+
+### Pins
+
+A pin retains the old version of each page that changes, so it costs at most one copy of the state. Every pin lasts 8 s, and up to
+30 minutes while it is renewed. A server keeps at most 2 pins that are older than 8 s, and so at most 6 in all. A reserved pin always
+gets one of those two slots for its whole period, whatever other peers request. A running node that downloads a snapshot holds two
+states until the download ends.
+
+### Backfill
+
+Each second the node asks all peers which of these heights they hold. It downloads the oldest first if at least half of their holders have a
+shorter retention than its own, and otherwise the newest first. If each has one higher limit, a peer's retention is shorter only if the node's limits
+cover all heights that the peer offers. Heights that more than f peers claim come first, but older ones of a peer with a shorter retention
+get the first second and then half of the download time while it delivers them, in steps of at most 5 s. A peer that is asked for a gap's size or its heights does not prune them
+for the next 10 s, but it prunes at least every 10 minutes whatever it is asked.
+
+If no peer has a block's results, the node downloads the block alone.
+
+The node votes and answers as usual, but `/readyz` fails with `backfilling` until nothing is missing or all of these hold:
+
+| Condition | Why |
+|---|---|
+| A quorum, counting the node, has answered after executing those heights. A follower needs one upstream that has finished its own backfill. | f peers may never answer. |
+| All validators have answered, or 5 s have passed. | |
+| No missing height is claimed by more than f peers, or at a follower by most of its connected upstreams. | One of them is honest, so the node waits however long it takes. |
+| Every peer that claims a missing height has fallen 5 s behind a rate of 256 KiB/s. | A false claim or a slow faulty peer costs bounded time. The download itself goes on at any rate. |
+
+The node logs a warning that names the heights that remain, counts them in `furrow_sync_lost_heights`, and asks again every 20 s and whenever a link opens.
+A node with a retention limit does not count those that it has pruned itself, or that more than f peers with no lower limit have pruned.
+It becomes unready again once more than f peers claim some of them, or one serves them at that rate.
+
+### Slow and lying peers
+
+Each request goes to a random eligible validator, with at most 8 per peer. Between 2 and 16 requests for data are awaited at a time.
+Their number and size grow while responses take under 1 s, and shrink while they take over 2 s.
+
+| The peer | Consequence |
+|---|---|
+| Has not answered after 3 times the median response time (250 ms to 30 s) | Once there is nothing new to request, the request also goes to another peer, and the first valid answer counts. The peer gets no request until it answers or 60 s pass, and for 10 s after that only if no other peer can be used. |
+| Lacks the data | It gets no request for 5 ms, doubling up to 1 s. |
+| Sends an oversized response | For 10 s it gets a request only if no other peer can be used. |
+| Sends invalid data | It gets no request for 60 s. |
+
+If 6 peers, or more than f, are late at once, the node concludes that its own link is slow, and waits up to 30 s instead of
+repeating requests.
+
+#### Serving
+
+Requests are served one at a time, within `serve_bytes_per_s` (64 MiB/s) in total. The peers share that rate equally by the bytes that
+their requests read, and a peer that asks for little goes first. Each peer may queue 32 messages; a further request is answered as
+unavailable. One request reads about 4 MiB at most, or one block's results, on a background thread that the log writer never waits for.
+Only followers can subscribe to commits.
+
+#### Speed
+
+Measured with 4 validators under `furrow bench --rate 20000` on one 32-core virtual machine that other work kept busy (load
+average 70 to 220), with the restarted processes at a raised priority. Each figure is one run, from the start of the process.
+[performance.md](../docs/performance.md) has the figures for 100 validators.
+
+| Case | Time | Limited by |
+|---|---|---|
+| Every validator restarts with 2 million resting orders, until new blocks commit | 1.9, 2.0 and 1.9 s | Restoring the snapshot, and replaying up to 5 s of blocks |
+| The same with 20 million | 6.7 and 7.2 s | Rebuilding the state's indexes, largely page faults |
+| An empty disk with 20 million, until the node has caught up | 7.8 s | The same |
+| A disk that is 25 s old, and one that is 60 s old, with 20 million | 10.3 and 10.1 s | The same, and the blocks that commit meanwhile |
+
+A node that catches up in these ways peaks at 1.1 times a peer's memory.

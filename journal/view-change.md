@@ -61,3 +61,28 @@ a row delay orders by more than 5 s. Voters would have to refuse blocks that omi
 Validators start to require an overdue batch at slightly different times. When half of them refused a censoring block, no QC could form, and the
 others waited 1.1 s for their timers. A suspicion now says whether its sender refused the block, and more than f refusals make everyone suspect. With 16
 simulated validators on four sites, the p99 under censorship fell from 3,850 to 3,246 ms.
+
+## Details at release 0.5.0
+
+### Repeating suspicions and timeouts
+
+Both messages are logged, counted, broadcast, repeated, and sent again on every new link. A stale message is answered with the highest
+certificates, and a validator that hears a suspicion at a greater height asks for them. If a leader's first proposal is late, each
+validator sends it the certificates that open its height. After a TC, small blocks go out unpaced until one QC commits again.
+
+### A needed validator that is syncing
+
+A halted chain may need a validator that is still syncing. After two block intervals without a commit, that validator fetches the uncommitted
+blocks and up to 4 MiB of their batches, so that it can vote as soon as sync ends.
+
+### Health states
+
+Consensus publishes one health state, from its links and certificates alone. The first that applies counts.
+
+| State | Meaning |
+|---|---|
+| `no_quorum` | This validator and its connected peers are fewer than a quorum. |
+| `recovering` | The start-up query has not finished. |
+| `stalled` | No certificate has formed for two of the most remote validator's view timeouts, or none has committed a block for about 5 s. |
+| `uncertain` | A certificate is overdue. It may be a faulty leader or a loss of quorum. |
+| `healthy` | None of these. |

@@ -45,3 +45,20 @@ A short fsync overwrites blocks that were written before, so whatever is kept is
 
 Above 16 MiB/s the log appends and compaction waits, so nothing is written twice. Runs of 200,000 to 550,000 orders/s on real machines wrote 180 to 200
 bytes per order. At 1,000,000 that extrapolates to about 80% of a 230 MB/s disk, and a snapshot adds up to 32 MiB/s while it lasts. No such run was made.
+
+## A validator that prunes
+
+Without compaction the log had no files to recycle, so zeros cost more than the archive had. Pruning now recycles its log segments too. Four validators with different settings ran side by side
+at 20,000 orders/s, 187 blocks a second and 2 million resting orders, for one run of 120 s. Bytes per order are from each thread's `write_bytes`.
+
+| Settings | Log and results | Snapshots, archive and zeros | Index | GB a day | Mean fsync, ms |
+|---|---|---|---|---|---|
+| Default | 293 | 216 | 32 | 934 | 0.42 |
+| Retention of 15 s and no compaction, before | 293 | 276 | 32 | 1,038 | 0.42 |
+| The same with recycling | 292 | 78 | 32 | 696 | 0.43 |
+| The same, appending instead | 284 | 81 | 32 | 686 | 0.76 |
+
+So no order is written twice in that profile, and the fsync stays short. It is not the default, because history is kept by default.
+
+350 GB a day is 202 bytes per order, and the first column alone exceeds that. By calculation, packing a block's requests saves at most 30 bytes, results without request ids 25, and one fsync per round
+in place of the measured 1.7 another 26. All three together would leave 320 bytes, or 550 GB, in the pruning profile. Each adds work to a vote's path or to reads, and none was built.

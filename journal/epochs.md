@@ -1,0 +1,37 @@
+# Ending an epoch
+
+## Problem
+
+Nothing in the genesis could change. An operator who left used up one of the f faults for good, and a leaked key could not be replaced.
+[docs/epochs.md](../docs/epochs.md) has the rules that came out of this.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where an epoch ends | A closing block that declares itself, and empty descendants | An executed reconfiguration, as in Diem: voters have not executed a block's parent |
+| How a voter knows that it is past the closing block | A marker in `VoteData::demotions` | Reading the ancestors: a validator that restored a snapshot at that block does not have it. A new field would change the bytes of every proof. |
+| What switches in consensus | The roles are destroyed and created again. The pipeline, links, clock and safety record stay. | Resetting each role in place: heights can repeat in the next epoch, so each new member of a role would need a reset too |
+| Messages of a peer that has switched first | Dropped. The peer repeats them when this validator announces the epoch, with the code for a new link. | A buffer for each peer: another queue that faulty validators can fill. The repeat costs one round trip. |
+| Links to replaced keys | Closed before any component learns of the epoch | Tagging each link with its key's epoch, and filtering in four components |
+| How a new node finds its peers | It trusts the keys that it knows, and sync brings the proofs. `epochs_file` serves when all keys have changed. | Proofs in the handshake: strangers could then cause signature checks |
+| How clients learn of an epoch | They fetch proofs when a certificate fails | A new frame: each new connection would need the whole list |
+| Evidence of equivocation | The gateways pass it on, on the bulk lane | Consensus messages: 33 reports on each new link would count against the control lane's rate limit |
+
+## What the tests found
+
+| Symptom | Cause | Rule |
+|---|---|---|
+| No order committed for 5 s | Each epoch's first block closed it again. 33 operators have 132 changes without a quorum. | The closing block's parent must commit a block |
+| An honest validator was demoted again | The closing block followed a view change, and carried its parent's older demotions | The same rule |
+| A restarted validator never voted | It repeated its query in each epoch, and each epoch ended during its abstention | An epoch has at least two whole terms |
+| Orders were refused for 200 ms after a boundary | Peers that had not switched dropped the repeated query | The query is sent again on their announcement, and a repeat refuses no orders |
+| A certificate of epoch 1 was sent in epoch 0 | A bit flip in the `epochs` file, with an intact safety record | The stored certificates are verified at each start |
+| A commit gap of 144 ms after a key change | The new process led a term with a link to only one peer, which did not suspect it | After epoch 0, a leader that is starting announces a suspicion itself. Epoch 0 would gain from it too, but it has not been swept there. |
+| 5 of 2,735 orders did not execute | The replaced validator had accepted them when its links closed | It refuses requests once it holds the change, and leaders wait 1 s |
+
+## Cost
+
+A boundary takes three empty rounds, an fsync and up to one round trip, and the next commit three more rounds. Four validators on one shared
+machine, at 1,000 orders/s with 50 ms blocks when idle, had a longest commit gap of 55 ms while each was replaced in turn. Under other load on that machine,
+the same run had 233 ms.
