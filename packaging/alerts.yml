@@ -56,7 +56,7 @@ groups:
         annotations:
           summary: "More than 20 executed blocks were discarded in 10 minutes."
       - alert: FurrowEquivocation
-        expr: furrow_consensus_equivocations_total > 0
+        expr: furrow_validator_has_equivocated > 0
         labels: {severity: critical}
         annotations:
           summary: "A validator signed two blocks at one height."
@@ -97,13 +97,13 @@ groups:
     rules:
       - alert: FurrowQuorumAtRisk
         expr: >-
-          furrow_peer_connected_validators + 1 <= furrow_chain_quorum_validators
-          and furrow_peer_connected_validators + 1 < furrow_chain_validators
+          furrow_peer_voting_validators + furrow_consensus_is_voting <= furrow_chain_quorum_validators
+          and furrow_peer_voting_validators + furrow_consensus_is_voting < furrow_chain_validators
           and furrow_is_validator == 1
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The validator has no link beyond those that a quorum needs."
+          summary: "The validator sees no voter beyond those that a quorum needs."
       - alert: FurrowPeerLinksUnstable
         expr: increase(furrow_peer_link_closures_total[10m]) > 3 * furrow_chain_validators
         for: 5m

@@ -13,7 +13,7 @@ tests:
       - {series: 'furrow_consensus_is_voting', values: 0 1x59}
       - {series: 'furrow_consensus_view_changes_total', values: 0x45 3x15}
       - {series: 'furrow_shadow_states_discarded_total', values: 0x45 6x15}
-      - {series: 'furrow_consensus_equivocations_total', values: 0x60}
+      - {series: 'furrow_validator_has_equivocated', values: 0x60}
       - {series: 'furrow_request_latency_seconds_bucket{stage="committed",le="0.85"}', values: 0+60x60}
       - {series: 'furrow_request_latency_seconds_bucket{stage="committed",le="10"}', values: 0+60x60}
       - {series: 'furrow_request_latency_seconds_bucket{stage="committed",le="+Inf"}', values: 0+60x60}
@@ -26,7 +26,7 @@ tests:
       - {series: 'furrow_requests_refused_total{reason="overloaded"}', values: 0+1x60}
       - {series: 'furrow_requests_received_total', values: 0+1000x60}
       - {series: 'furrow_mempool_unlisted_bytes', values: 1000000x60}
-      - {series: 'furrow_peer_connected_validators', values: 90x60}
+      - {series: 'furrow_peer_voting_validators', values: 90x60}
       - {series: 'furrow_chain_quorum_validators', values: 67x60}
       - {series: 'furrow_chain_validators', values: 100x60}
       - {series: 'furrow_peer_link_closures_total', values: 0+1x60}
@@ -48,7 +48,7 @@ tests:
       - {series: 'furrow_consensus_is_voting', values: 0x60}
       - {series: 'furrow_consensus_view_changes_total', values: 0+2x60}
       - {series: 'furrow_shadow_states_discarded_total', values: 0+4x60}
-      - {series: 'furrow_consensus_equivocations_total', values: 0x30 1x30}
+      - {series: 'furrow_validator_has_equivocated', values: 0x30 1x30}
       - {series: 'furrow_request_latency_seconds_bucket{stage="committed",le="0.85"}', values: 0x60}
       - {series: 'furrow_request_latency_seconds_bucket{stage="committed",le="10"}', values: 0+60x60}
       - {series: 'furrow_request_latency_seconds_bucket{stage="committed",le="+Inf"}', values: 0+60x60}
@@ -61,7 +61,8 @@ tests:
       - {series: 'furrow_requests_refused_total{reason="overloaded"}', values: 0+20x60}
       - {series: 'furrow_requests_received_total', values: 0+1000x60}
       - {series: 'furrow_mempool_unlisted_bytes', values: 60000000x60}
-      - {series: 'furrow_peer_connected_validators', values: 66x60}
+      - {series: 'furrow_peer_connected_validators', values: 99x60}
+      - {series: 'furrow_peer_voting_validators', values: 67x60}
       - {series: 'furrow_chain_quorum_validators', values: 67x60}
       - {series: 'furrow_chain_validators', values: 100x60}
       - {series: 'furrow_peer_link_closures_total', values: 0+50x60}
@@ -104,7 +105,7 @@ tests:
   - name: an equivocation before the first scrape, and an outage whose reason changes
     interval: 15s
     input_series:
-      - {series: 'furrow_consensus_equivocations_total', values: 1x4}
+      - {series: 'furrow_validator_has_equivocated', values: 1x4}
       - {series: 'furrow_not_ready{reason="no_quorum"}', values: 1 1 0 0 0}
       - {series: 'furrow_not_ready{reason="consensus_stalled"}', values: 0 0 1 1 1}
     promql_expr_test:

@@ -1,0 +1,232 @@
+/** The columns and cells of the account's tables. */
+
+import { type Child, createElement } from "../common/dom.js";
+import { formatDateTime } from "../common/format.js";
+import type { Client, Event, Fill, Order, Position, Side, TriggerOrderInfo } from "./client.js";
+import {
+  createSide,
+  createSigned,
+  formatAmount,
+  formatName,
+  formatPrice,
+  formatQuantity,
+  formatRate,
+  formatRoundedAmount,
+  formatTrigger,
+} from "./figures.js";
+import { createButton } from "./forms.js";
+
+/** The cells by the names of their columns. */
+export type Cells = Record<string, Child>;
+
+export function getEntryPrice({ entryNotional, size }: Position): number {
+  return Math.round(Number(entryNotional) / Number(size));
+}
+
+function createMarketLink(client: Client, index: number): HTMLElement {
+  const { symbol } = client.getMarket(index);
+  return Object.assign(createElement("a", "", symbol), {
+    href: `#${new URLSearchParams({ market: symbol }).toString()}`,
+  });
+}
+
+function createPendingLabel(): HTMLElement {
+  return createElement("span", "pending", "pending");
+}
+
+export function describePosition(client: Client, position: Position, triggerOrders: TriggerOrderInfo[]): Cells {
+  const market = client.getMarket(position.market);
+  const [isLong, profit] = [position.size > 0n, position.unrealizedProfit];
+  const markPrice = (position.entryNotional + profit) / position.size;
+  const lots = isLong ? position.size : -position.size;
+  const exitSide = isLong ? "sell" : "buy";
+  const stops = triggerOrders.filter(
+    (order) =>
+      order.market === market.index && order.kind === "stop_loss" && order.side === exitSide && order.quantity !== 0n,
+  );
+  const stopText =
+    stops.length > 1 ? `${stops.length} orders` : stops[0] ? formatPrice(market, stops[0].triggerPrice) : "Add";
+  return {
+    Market: createMarketLink(client, market.index),
+    Size: createSide(isLong ? "buy" : "sell", `${isLong ? "long" : "short"} ${formatQuantity(market, lots)}`),
+    Value: formatRoundedAmount(client, lots * markPrice),
+    Entry: formatPrice(market, getEntryPrice(position)),
+    Mark: formatPrice(market, markPrice),
+    Liquidation: formatPrice(market, position.liquidationPrice),
+    "Unrealized profit": createSigned(profit, formatRoundedAmount(client, profit)),
+    Funding: createSigned(-position.unsettledFunding, formatRoundedAmount(client, -position.unsettledFunding)),
+    "Stop-loss": createButton(stopText, { exitSide, market: String(market.index) }),
+    "": createButton("Close", { action: "close", market: String(market.index) }),
+  };
+}
+
+type OrderTerms = Pick<Order, "market" | "side" | "price" | "restingQuantity" | "filledQuantity">;
+
+function describeOrderTerms(client: Client, order: OrderTerms, kind: string): Cells {
+  const market = client.getMarket(order.market);
+  return {
+    Market: createMarketLink(client, market.index),
+    Side: createSide(order.side),
+    Type: kind,
+    Price: formatPrice(market, order.price),
+    Open: formatQuantity(market, order.restingQuantity),
+    Filled: formatQuantity(market, order.filledQuantity),
+  };
+}
+
+function describeTriggerTerms(client: Client, order: TriggerOrderInfo): Cells {
+  const market = client.getMarket(order.market);
+  return {
+    Market: createMarketLink(client, market.index),
+    Side: createSide(order.side),
+    Type: formatTrigger(market, order),
+    Price: order.limitPrice === null ? "market" : formatPrice(market, order.limitPrice),
+    Open:
+      order.quantity === null
+        ? "position"
+        : order.quantity === 0n
+          ? "awaits entry"
+          : formatQuantity(market, order.quantity),
+  };
+}
+
+export function listTriggerRows(client: Client, orders: TriggerOrderInfo[], pendingEvents: Event[]): Cells[] {
+  const pendingRows = pendingEvents.flatMap((event) => {
+    if (event.type !== "trigger_order_placed") return [];
+    if (orders.some(({ clientOrderId }) => clientOrderId === event.order.clientOrderId)) return [];
+    return { ...describeTriggerTerms(client, event.order), Filled: "", Status: createPendingLabel(), "": "" };
+  });
+  const rows = orders.map((order) => ({
+    ...describeTriggerTerms(client, order),
+    Filled: "",
+    Status: "committed",
+    "": createButton("Cancel", { action: "cancel-trigger", clientOrderId: String(order.clientOrderId) }),
+  }));
+  return [...pendingRows, ...rows];
+}
+
+export async function* iterateTriggerRows(client: Client): AsyncGenerator<Cells, void> {
+  for await (const {
+    timeMs,
+    order,
+    status,
+    filledQuantity,
+    rejectReason,
+    cancelReason,
+  } of client.iterateTriggerHistory()) {
+    const { Open: size = "", ...terms } = describeTriggerTerms(client, order);
+    const reason = rejectReason ?? cancelReason;
+    yield {
+      Time: formatDateTime(timeMs),
+      ...terms,
+      Size: order.quantity === 0n ? "–" : size,
+      Filled: formatQuantity(client.getMarket(order.market), filledQuantity),
+      Status: status + (reason ? ` (${formatName(reason)})` : ""),
+    };
+  }
+}
+
+export function listOrderRows(client: Client, orders: Order[], pendingEvents: Event[]): Cells[] {
+  const pendingRows = pendingEvents.flatMap((event) => {
+    if (event.type !== "order_placed" || event.restingQuantity === 0n) return [];
+    if (orders.some(({ clientOrderId }) => clientOrderId === event.clientOrderId)) return [];
+    return { ...describeOrderTerms(client, event, "limit"), Status: createPendingLabel(), "": "" };
+  });
+  const cancelledIds = new Set(
+    pendingEvents.flatMap((event) => (event.type === "order_cancelled" ? event.clientOrderId : [])),
+  );
+  const rows = orders.map((order) => ({
+    ...describeOrderTerms(
+      client,
+      order,
+      ["limit", order.isPostOnly && "post only", order.isReduceOnly && "reduce only"].filter(Boolean).join(", "),
+    ),
+    Status: cancelledIds.has(order.clientOrderId) ? createElement("span", "pending", "cancel pending") : "committed",
+    "": createButton("Cancel", { action: "cancel", clientOrderId: String(order.clientOrderId) }),
+  }));
+  return [...pendingRows, ...rows];
+}
+
+/** `timeMs` is null for a pending fill. */
+export function describeFill(client: Client, accountId: number, fill: Fill, timeMs: bigint | null): Cells {
+  const market = client.getMarket(fill.market);
+  const isMaker = fill.maker.account.id === accountId;
+  const party = isMaker ? fill.maker : fill.taker;
+  const side: Side = (fill.takerSide === "buy") === isMaker ? "sell" : "buy";
+  return {
+    Time: timeMs === null ? "–" : formatDateTime(timeMs),
+    Market: createMarketLink(client, market.index),
+    Side: createSide(side),
+    Price: formatPrice(market, fill.price),
+    Size: formatQuantity(market, fill.quantity),
+    Role: (isMaker ? "maker" : "taker") + (fill.kind === "trade" ? "" : `, ${fill.kind}`),
+    Fee: formatAmount(client, party.fee),
+    "Realized profit": createSigned(party.realizedProfit, formatAmount(client, party.realizedProfit)),
+    Status: timeMs === null ? createPendingLabel() : "committed",
+  };
+}
+
+export async function* iterateFillRows(client: Client, accountId: number): AsyncGenerator<Cells, void> {
+  for await (const { timeMs, events } of client.iterateFills()) {
+    yield* events.map((fill) => describeFill(client, accountId, fill, timeMs)).reverse();
+  }
+}
+
+export async function* iterateOrderRows(client: Client): AsyncGenerator<Cells, void> {
+  for await (const order of client.iterateOrderHistory()) {
+    const market = client.getMarket(order.market);
+    yield {
+      Time: formatDateTime(order.createdTimeMs),
+      Id: String(order.orderId),
+      Market: createMarketLink(client, market.index),
+      Side: createSide(order.side),
+      Price: formatPrice(market, order.price),
+      Size: formatQuantity(market, order.originalQuantity),
+      Filled: formatQuantity(market, order.filledQuantity),
+      "Average price": formatPrice(market, order.averageFillPrice),
+      Status: order.status + (order.cancelReason ? ` (${formatName(order.cancelReason)})` : ""),
+    };
+  }
+}
+
+export async function* iterateLedgerRows(client: Client): AsyncGenerator<Cells, void> {
+  for await (const entry of client.iterateLedger()) {
+    yield {
+      Time: formatDateTime(entry.timeMs),
+      Kind: formatName(entry.kind) + (entry.withdrawalId === null ? "" : ` ${entry.withdrawalId}`),
+      Market: entry.market === null ? "" : createMarketLink(client, entry.market),
+      Block: String(entry.height),
+      Amount: createSigned(entry.amount, formatAmount(client, entry.amount)),
+    };
+  }
+}
+
+export async function* iterateFundingRows(client: Client): AsyncGenerator<Cells, void> {
+  for await (const payment of client.iterateFundingPayments()) {
+    yield {
+      Time: formatDateTime(payment.timeMs),
+      Market: createMarketLink(client, payment.market),
+      Position: formatQuantity(client.getMarket(payment.market), payment.position),
+      Rate: formatRate(payment.ratePpm),
+      Received: createSigned(payment.amount, formatAmount(client, payment.amount)),
+    };
+  }
+}
+
+/** Returns the children of a `table`. A row with a pending cell gets the class `pending-trade`. */
+export function createTable(rows: Cells[]): HTMLElement[] {
+  if (!rows[0]) return [];
+  const heading = createElement("tr", "", ...Object.keys(rows[0]).map((name) => createElement("th", "", name)));
+  const bodyRows = rows.map((cells) => {
+    const row = createElement(
+      "tr",
+      "",
+      ...Object.values(cells).map((cell) =>
+        createElement("td", "", typeof cell === "string" ? cell : cell.cloneNode(true)),
+      ),
+    );
+    if (row.querySelector(".pending")) row.className = "pending-trade";
+    return row;
+  });
+  return [createElement("thead", "", heading), createElement("tbody", "", ...bodyRows)];
+}
