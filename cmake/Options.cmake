@@ -6,6 +6,10 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-fram
 # Collecting garbage less often saves g++ a tenth of its time.
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:--param=ggc-min-heapsize=500000>)
 add_link_options(-fuse-ld=mold)
+# Compressed debug sections and thin archives halve the size of a build directory.
+add_link_options(LINKER:--compress-debug-sections=zlib)
+set(CMAKE_CXX_ARCHIVE_CREATE "<CMAKE_AR> qc --thin <TARGET> <LINK_FLAGS> <OBJECTS>")
+set(CMAKE_CXX_ARCHIVE_APPEND "<CMAKE_AR> q --thin <TARGET> <LINK_FLAGS> <OBJECTS>")
 
 if(FURROW_SANITIZERS)
   add_compile_options(-fsanitize=${FURROW_SANITIZERS} -fno-sanitize-recover=all)

@@ -10,6 +10,8 @@ Status: current.
 2. Does 0.4.0's collapse on four sites with 33 silent validators still happen?
 3. Do the simulator's gains on four sites hold over real TCP?
 4. Does every acknowledged commit survive a power loss on all machines?
+5. Where does real TCP lose the simulator's gain, and why do sessions cost latency? This needs traces and socket statistics.
+6. What are the release's latency and capacity, also with 300 validators, and do the promises hold on four sites?
 
 The smallest cluster that answers them is the one of [0.3.0's runs](cluster-runs.md): 34 machines with up to three validators each, and one for the load.
 
