@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "crypto/ed25519.h"
+#include "crypto/key_validation.h"
 
 // One iteration is one signature check.
 namespace furrow::crypto {
@@ -169,6 +170,14 @@ void sign_message(benchmark::State& state) {
   while (state.KeepRunning()) benchmark::DoNotOptimize(signer.sign_message(message));
 }
 BENCHMARK(sign_message);
+
+void validate_account_key(benchmark::State& state) {
+  std::vector<PublicKey> keys(4'096);
+  for (std::size_t index = 0; index < keys.size(); ++index) keys[index] = sign_request(index).public_key;
+  for (std::size_t count = 0; state.KeepRunning(); ++count)
+    benchmark::DoNotOptimize(can_sign_requests(keys[count % keys.size()]));
+}
+BENCHMARK(validate_account_key);
 
 }  // namespace
 }  // namespace furrow::crypto

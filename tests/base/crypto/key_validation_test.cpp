@@ -1,12 +1,21 @@
 #include "crypto/key_validation.h"
 
 #include <gtest/gtest.h>
+#include <sodium.h>
+
+#include <boost/multiprecision/cpp_int.hpp>
 
 #include "crafted_signature.h"
 #include "crypto/sodium_verifier.h"
+#include "random_bytes.h"
 
 namespace furrow::crypto {
 namespace {
+
+bool can_decompress_point(const PublicKey& key) {
+  PublicKey sum;
+  return crypto_core_ed25519_add(sum.data(), key.data(), key.data()) == 0;
+}
 
 TEST(KeyValidationTest, KeyCanSignRequestsExactlyIfTheVerifierAcceptsItsSignature) {
   const auto verifier = make_sodium_verifier();
@@ -25,6 +34,30 @@ TEST(KeyValidationTest, RejectsPointsOffTheCurveAndNonCanonicalEncodings) {
   EXPECT_TRUE(can_sign_requests(PublicKey{{3}}));
   // The y coordinate is 3 plus the field's prime.
   EXPECT_FALSE(can_sign_requests(PublicKey::parse_hex("f0" + std::string(60, 'f') + "7f").value()));
+}
+
+TEST(KeyValidationTest, AgreesWithLibsodiumOnRandomKeys) {
+  std::mt19937_64 random{1};
+  for (int count = 0; count < 20'000; ++count) {
+    const auto key = generate_fixed_bytes<PublicKey>(random);
+    ASSERT_EQ(can_sign_requests(key), can_decompress_point(key)) << fmt::format("key={}", key);
+  }
+}
+
+// These give the Jacobi symbol operands with zero limbs and long borrow chains.
+TEST(KeyValidationTest, AgreesWithLibsodiumNearPowersOfTwoAndTheirNegatives) {
+  using Integer = boost::multiprecision::uint256_t;
+  const Integer modulus = (Integer{1} << 255U) - 19;
+  for (unsigned exponent = 3; exponent < 255; ++exponent) {
+    for (unsigned offset = 0; offset <= 8; ++offset) {
+      const Integer coordinate = (Integer{1} << exponent) + offset - 4U;
+      for (const Integer& key_y : {coordinate, Integer{modulus - coordinate}}) {
+        PublicKey key;
+        export_bits(key_y, key.data(), 8, false);
+        ASSERT_EQ(can_sign_requests(key), can_decompress_point(key)) << "key_y=" << key_y;
+      }
+    }
+  }
 }
 
 }  // namespace
