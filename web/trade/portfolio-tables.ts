@@ -44,8 +44,10 @@ export function describePosition(client: Client, position: Position, triggerOrde
     (order) =>
       order.market === market.index && order.kind === "stop_loss" && order.side === exitSide && order.quantity !== 0n,
   );
-  const stopText =
-    stops.length > 1 ? `${stops.length} orders` : stops[0] ? formatPrice(market, stops[0].triggerPrice) : "Add";
+  const stopName = stops.length > 1 ? `${stops.length} orders` : formatPrice(market, stops[0]?.triggerPrice);
+  const protectedLots = stops.reduce((sum, { quantity }) => sum + (quantity ?? lots), 0n);
+  const stopScope = protectedLots < lots ? ` for ${formatQuantity(market, protectedLots)}` : "";
+  const stopText = stops.length > 0 ? stopName + stopScope : "Add";
   return {
     Market: createMarketLink(client, market.index),
     Size: createSide(isLong ? "buy" : "sell", `${isLong ? "long" : "short"} ${formatQuantity(market, lots)}`),

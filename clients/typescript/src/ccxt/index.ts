@@ -8,7 +8,7 @@ import { ActionRejectedError, checkResult } from "../market-orders.js";
 import { CANDLE_INTERVALS } from "../queries/unverified.js";
 import type { Result } from "../requests/outcomes.js";
 import { makeInfo } from "./converter.js";
-import { makeOrderAction, type OrderParameters, parseOrderId, rejectParameters } from "./order-actions.js";
+import { checkNumber, makeOrderAction, type OrderParameters, parseOrderId, rejectParameters } from "./order-actions.js";
 import { type Context, ExchangeQueries } from "./queries.js";
 
 /** ccxt's TICK_SIZE, which it does not export. */
@@ -73,14 +73,14 @@ export class furrow extends ExchangeQueries {
   ): Promise<ccxt.Order> {
     return this.runCall(async (context) => {
       const { client } = context;
-      const formatPrice = (value: number | string) => this.priceToPrecision(symbol, value) ?? "";
+      const formatPrice = (value: number | string) => this.priceToPrecision(symbol, checkNumber("price", value)) ?? "";
       const request = {
         market: this.getMarket(client, symbol),
         type,
         side,
         price,
         formatPrice,
-        quantity: this.amountToPrecision(symbol, amount) ?? "",
+        quantity: this.amountToPrecision(symbol, checkNumber("amount", amount)) ?? "",
       };
       return convertResult(context, await client.executeActions(await makeOrderAction(client, request, params)), {
         type,
@@ -93,7 +93,7 @@ export class furrow extends ExchangeQueries {
     id: string,
     symbol: string,
     type: string,
-    _side: string,
+    side: string,
     amount?: ccxt.Num,
     price?: ccxt.Num,
     params: object = {},
@@ -102,8 +102,16 @@ export class furrow extends ExchangeQueries {
       rejectParameters(params);
       if (type !== "limit" || amount === undefined || price === undefined)
         throw new ccxt.ArgumentsRequired('furrow: editOrder needs the type "limit", an amount and a price');
-      const terms = [this.priceToPrecision(symbol, price) ?? "", this.amountToPrecision(symbol, amount) ?? ""] as const;
-      const action = this.getMarket(context.client, symbol).makeReplacement(parseOrderId(id), ...terms);
+      const market = this.getMarket(context.client, symbol);
+      const action = market.makeReplacement(
+        parseOrderId(id),
+        this.priceToPrecision(symbol, checkNumber("price", price)) ?? "",
+        this.amountToPrecision(symbol, checkNumber("amount", amount)) ?? "",
+      );
+      // The action names neither, and another market's decimals would scale its price and amount.
+      const order = await context.client.fetchOrderStatus(action.clientOrderId);
+      if (order && (order.market !== market.index || order.side !== side))
+        throw new ccxt.InvalidOrder(`furrow: order ${id} is not a ${side} order in ${symbol}`);
       return convertResult(context, await context.client.executeActions(action));
     });
   }
@@ -140,16 +148,23 @@ export class furrow extends ExchangeQueries {
 
   override cancelAllOrdersAfter(timeoutMs: ccxt.Int): Promise<object> {
     return this.runCall(async ({ client }) => {
-      const deadlineMs = timeoutMs ? BigInt(Date.now() + Math.round(timeoutMs)) : 0n;
+      const delayMs = Math.ceil(checkNumber("timeout", timeoutMs));
+      const deadlineMs = delayMs === 0 ? 0n : BigInt(Date.now() + delayMs);
       return makeInfo(checkResult(await client.executeActions({ type: "schedule_cancel_all", deadlineMs })).events);
     });
   }
 
-  override async closePosition(symbol: string, _side?: ccxt.Str, params: OrderParameters = {}): Promise<ccxt.Order> {
+  override async closePosition(symbol: string, side?: ccxt.Str, params: OrderParameters = {}): Promise<ccxt.Order> {
     const [position] = await this.fetchPositions([symbol]);
     if (!position?.contracts) throw new ccxt.InvalidOrder(`furrow: the account has no position in ${symbol}`);
-    const side: Side = position.side === "long" ? "sell" : "buy";
-    return this.createOrder(symbol, "market", side, position.contracts, undefined, { ...params, reduceOnly: true });
+    const closingSide: Side = position.side === "long" ? "sell" : "buy";
+    // ccxt's exchanges take the side of the position, or that of its closing or opening order.
+    if (side === (position.side === "long" ? "short" : "long"))
+      throw new ccxt.InvalidOrder(`furrow: the account has no ${side} position in ${symbol}`);
+    return this.createOrder(symbol, "market", closingSide, position.contracts, undefined, {
+      ...params,
+      reduceOnly: true,
+    });
   }
 
   /** `address` is text, or 0x and hexadecimal digits. The chain's bridge pays it later. */
@@ -158,14 +173,15 @@ export class furrow extends ExchangeQueries {
     amount: number,
     address: string,
     params: object | string = {},
+    paramsAfterTag: object = {},
   ): Promise<ccxt.Transaction> {
     return this.runCall(async ({ client, converter }) => {
-      rejectParameters(typeof params === "string" ? { tag: params } : params);
+      rejectParameters({ ...(typeof params === "string" ? { tag: params } : params), ...paramsAfterTag });
       if (code !== converter.code)
         throw new ccxt.BadRequest(`furrow: the only currency is ${converter.code}, got ${code}`);
       const action = {
         type: "withdraw_to",
-        amount: client.collateral.parseDecimal(this.numberToString(amount)),
+        amount: client.collateral.parseDecimal(this.numberToString(checkNumber("amount", amount))),
         destination: parseDestination(address),
       } as const;
       const { requestId, timeMs, events } = checkResult(await client.executeActions(action));

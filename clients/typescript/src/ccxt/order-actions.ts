@@ -16,6 +16,12 @@ import { TIMES_IN_FORCE } from "./converter.js";
 
 type Price = number | string;
 
+interface ExitParameters {
+  triggerPrice: Price;
+  price?: Price;
+  type?: string;
+}
+
 export interface OrderParameters {
   clientOrderId?: string | number | bigint;
   timeInForce?: string;
@@ -27,8 +33,8 @@ export interface OrderParameters {
   stopPrice?: Price;
   stopLossPrice?: Price;
   takeProfitPrice?: Price;
-  stopLoss?: { triggerPrice: Price; price?: Price };
-  takeProfit?: { triggerPrice: Price; price?: Price };
+  stopLoss?: ExitParameters;
+  takeProfit?: ExitParameters;
 }
 
 export interface OrderRequest {
@@ -49,7 +55,13 @@ export function parseOrderId(id: string | number | bigint): bigint {
   return BigInt(id);
 }
 
-/** An ignored parameter could leave an order without its protection, so any unknown one is an error. */
+/** Returns `value`, which ccxt's rounding accepts only as a finite number or its text. */
+export function checkNumber<T>(name: string, value: T): NonNullable<T> {
+  if ((typeof value === "number" || typeof value === "string") && Number.isFinite(Number(value))) return value;
+  throw new ccxt.BadRequest(`furrow: ${name} must be a number, got ${describeValue(value)}`);
+}
+
+/** An ignored parameter could leave an order without its protection or a list unfiltered, so any unknown one is an error. */
 export function rejectParameters(parameters: object): void {
   const names = Object.entries(parameters).flatMap(([name, value]) => (value === undefined ? [] : name));
   if (names.length > 0)
@@ -63,15 +75,28 @@ function parseTimeInForce(name: string): PlaceOrder["timeInForce"] {
   return timeInForce;
 }
 
-function makeExits({ market, formatPrice }: OrderRequest, { stopLoss, takeProfit }: OrderParameters): ExitOrder[] {
+function checkOrderType(type: string, price: Price | undefined): void {
+  if (type !== "market" && (type !== "limit" || price === undefined)) {
+    throw new ccxt.InvalidOrder(`furrow: type must be "market", or "limit" with a price, got ${describeValue(type)}`);
+  }
+}
+
+function makeExits(
+  { market, formatPrice }: OrderRequest,
+  { stopLoss, takeProfit, slippage }: OrderParameters,
+): ExitOrder[] {
   const exits = [
     ["stop_loss", stopLoss],
     ["take_profit", takeProfit],
   ] as const;
   return exits.flatMap(([kind, exit]) => {
     if (!exit) return [];
-    return market.makeExit(kind, formatPrice(exit.triggerPrice), {
-      limitPrice: exit.price === undefined ? undefined : formatPrice(exit.price),
+    const { triggerPrice, price, type = price === undefined ? "market" : "limit", ...unknownParameters } = exit;
+    rejectParameters(unknownParameters);
+    checkOrderType(type, price);
+    return market.makeExit(kind, formatPrice(checkNumber(`the triggerPrice of a ${kind}`, triggerPrice)), {
+      limitPrice: type === "limit" && price !== undefined ? formatPrice(price) : undefined,
+      maxSlippage: slippage?.toString(),
     });
   });
 }
@@ -92,9 +117,7 @@ export async function makeOrderAction(
     takeProfitPrice,
     ...entryParameters
   } = parameters;
-  if (type !== "market" && (type !== "limit" || price === undefined)) {
-    throw new ccxt.InvalidOrder(`furrow: type must be "market", or "limit" with a price, got ${describeValue(type)}`);
-  }
+  checkOrderType(type, price);
   const [side, limitPrice] = [
     request.side as Side,
     type === "limit" && price !== undefined ? formatPrice(price) : undefined,
@@ -135,7 +158,7 @@ export async function makeOrderAction(
   } = entryParameters;
   rejectParameters(unknownParameters);
   const timeInForce = postOnly && name === "GTC" ? "post_only" : parseTimeInForce(name);
-  if (postOnly && (timeInForce !== "post_only" || !limitPrice))
+  if (timeInForce === "post_only" ? !limitPrice : postOnly)
     throw new ccxt.InvalidOrder("furrow: postOnly needs a limit order that can rest");
   const options = { clientOrderId, isReduceOnly: reduceOnly };
   const entry = limitPrice
@@ -145,6 +168,6 @@ export async function makeOrderAction(
         maxSlippage,
         timeInForce: timeInForce === "fill_or_kill" ? timeInForce : "immediate_or_cancel",
       });
-  const exits = makeExits(request, { stopLoss, takeProfit });
+  const exits = makeExits(request, { stopLoss, takeProfit, slippage });
   return exits.length > 0 ? attachExits(entry, ...exits) : entry;
 }

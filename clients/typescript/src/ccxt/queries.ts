@@ -11,7 +11,7 @@ import type { Settings } from "../settings.js";
 import type { Account } from "../state/results.js";
 import { Converter } from "./converter.js";
 import { translateError } from "./errors.js";
-import { parseOrderId } from "./order-actions.js";
+import { parseOrderId, rejectParameters } from "./order-actions.js";
 
 const DEFAULT_ROW_LIMIT = 100;
 const DEFAULT_CANDLE_LIMIT = 500;
@@ -28,15 +28,27 @@ export interface Context {
   converter: Converter;
 }
 
+interface RangeParameters {
+  /** The latest time, inclusive. */
+  until?: number;
+}
+
+function parseUntil({ until = Infinity, ...unknownParameters }: RangeParameters = {}): number {
+  rejectParameters(unknownParameters);
+  return until;
+}
+
 /** Returns the first `limit` rows from `since`, or else the latest ones, ascending. `rows` starts with the latest. */
 async function selectRows<T extends { timestamp?: number }>(
   rows: AsyncIterable<T>,
   since: ccxt.Int,
   limit = DEFAULT_ROW_LIMIT,
+  params?: RangeParameters,
 ): Promise<T[]> {
-  const selected = [];
+  const [selected, until] = [[] as T[], parseUntil(params)];
   for await (const row of rows) {
     if (since !== undefined && (row.timestamp ?? 0) < since) break;
+    if ((row.timestamp ?? 0) > until) continue;
     if (selected.push(row) >= limit && since === undefined) break;
   }
   return selected.reverse().slice(0, limit);
@@ -100,26 +112,34 @@ export class ExchangeQueries extends ccxt.Exchange {
     timeframe = "1m",
     since?: ccxt.Int,
     limit = DEFAULT_CANDLE_LIMIT,
+    params?: RangeParameters,
   ): Promise<ccxt.OHLCV[]> {
     return this.runCall(async ({ client, converter }) => {
       const market = this.getMarket(client, symbol);
-      const endMs = since === undefined ? undefined : since + limit * 1000 * this.parseTimeframe(timeframe);
+      const durationMs = limit * 1000 * this.parseTimeframe(timeframe);
+      const endMs = Math.min((since ?? Infinity) + durationMs, parseUntil(params) + 1);
       const { candles } = await client.fetchCandles(market, timeframe as CandleInterval, {
         startMs: since,
-        endMs,
+        endMs: endMs === Infinity ? undefined : endMs,
         limit,
       });
       return candles.map((candle) => converter.convertCandle(market, candle));
     });
   }
 
-  override fetchTrades(symbol: string, since?: ccxt.Int, limit?: ccxt.Int): Promise<ccxt.Trade[]> {
+  override fetchTrades(
+    symbol: string,
+    since?: ccxt.Int,
+    limit?: ccxt.Int,
+    params?: RangeParameters,
+  ): Promise<ccxt.Trade[]> {
     return this.runCall(({ client, converter }) => {
       const blocks = client.iterateTrades(this.getMarket(client, symbol));
       return selectRows(
         mapRows(blocks, ({ events, timeMs }) => events.map((fill) => converter.convertTrade(fill, timeMs)).reverse()),
         since,
         limit,
+        params,
       );
     });
   }
@@ -140,8 +160,14 @@ export class ExchangeQueries extends ccxt.Exchange {
     });
   }
 
-  override fetchOpenOrders(symbol?: ccxt.Str, _since?: ccxt.Int, limit?: ccxt.Int): Promise<ccxt.Order[]> {
+  override fetchOpenOrders(
+    symbol?: ccxt.Str,
+    _since?: ccxt.Int,
+    limit?: ccxt.Int,
+    { trigger, ...params }: { trigger?: boolean } = {},
+  ): Promise<ccxt.Order[]> {
     return this.runCall(async ({ client, converter }) => {
+      rejectParameters(params);
       // In this order, a trigger order that fires between the two proofs is not lost.
       const { triggerOrders } = await this.fetchOwnAccount(client);
       const { orders } = await client.fetchOpenOrders();
@@ -152,7 +178,10 @@ export class ExchangeQueries extends ccxt.Exchange {
           .map((order) => converter.convertOrder(order)),
       ];
       const uniqueRows = [...new Map(rows.map((order) => [order.id, order])).values()];
-      return uniqueRows.filter((order) => symbol === undefined || order.symbol === this.symbol(symbol)).slice(0, limit);
+      return uniqueRows
+        .filter((order) => symbol === undefined || order.symbol === this.symbol(symbol))
+        .filter((order) => trigger === undefined || trigger === (order.triggerPrice !== undefined))
+        .slice(0, limit);
     });
   }
 
@@ -173,15 +202,30 @@ export class ExchangeQueries extends ccxt.Exchange {
     });
   }
 
-  override fetchOrders(symbol?: ccxt.Str, since?: ccxt.Int, limit?: ccxt.Int): Promise<ccxt.Order[]> {
-    return this.fetchOrdersWithStatus(undefined, symbol, since, limit);
+  override fetchOrders(
+    symbol?: ccxt.Str,
+    since?: ccxt.Int,
+    limit?: ccxt.Int,
+    params?: RangeParameters,
+  ): Promise<ccxt.Order[]> {
+    return this.fetchOrdersWithStatus(undefined, symbol, since, limit, params);
   }
 
-  override fetchClosedOrders(symbol?: ccxt.Str, since?: ccxt.Int, limit?: ccxt.Int): Promise<ccxt.Order[]> {
-    return this.fetchOrdersWithStatus("filled", symbol, since, limit);
+  override fetchClosedOrders(
+    symbol?: ccxt.Str,
+    since?: ccxt.Int,
+    limit?: ccxt.Int,
+    params?: RangeParameters,
+  ): Promise<ccxt.Order[]> {
+    return this.fetchOrdersWithStatus("filled", symbol, since, limit, params);
   }
 
-  override fetchMyTrades(symbol?: ccxt.Str, since?: ccxt.Int, limit?: ccxt.Int): Promise<ccxt.Trade[]> {
+  override fetchMyTrades(
+    symbol?: ccxt.Str,
+    since?: ccxt.Int,
+    limit?: ccxt.Int,
+    params?: RangeParameters,
+  ): Promise<ccxt.Trade[]> {
     return this.runCall(async ({ client, converter }) => {
       const [{ id }, market] = [await this.fetchOwnAccount(client), this.findMarket(client, symbol)];
       async function* iterateTrades(): AsyncGenerator<ccxt.Trade, void> {
@@ -191,27 +235,39 @@ export class ExchangeQueries extends ccxt.Exchange {
           yield* fills.map((fill) => converter.convertTrade(fill, timeMs, id)).reverse();
         }
       }
-      return selectRows(iterateTrades(), since, limit);
+      return selectRows(iterateTrades(), since, limit, params);
     });
   }
 
-  override fetchLedger(_code?: ccxt.Str, since?: ccxt.Int, limit?: ccxt.Int): Promise<ccxt.LedgerEntry[]> {
+  override fetchLedger(
+    _code?: ccxt.Str,
+    since?: ccxt.Int,
+    limit?: ccxt.Int,
+    params?: RangeParameters,
+  ): Promise<ccxt.LedgerEntry[]> {
     return this.runCall(({ client, converter }) =>
       selectRows(
         mapRows(client.iterateLedger({ startMs: since }), (entry) => [converter.convertLedgerEntry(entry)]),
         since,
         limit,
+        params,
       ),
     );
   }
 
-  override fetchFundingHistory(symbol?: ccxt.Str, since?: ccxt.Int, limit?: ccxt.Int): Promise<ccxt.FundingHistory[]> {
+  override fetchFundingHistory(
+    symbol?: ccxt.Str,
+    since?: ccxt.Int,
+    limit?: ccxt.Int,
+    params?: RangeParameters,
+  ): Promise<ccxt.FundingHistory[]> {
     return this.runCall(({ client, converter }) => {
       const payments = client.iterateFundingPayments({ market: this.findMarket(client, symbol), startMs: since });
       return selectRows(
         mapRows(payments, (payment) => [converter.convertFundingPayment(payment)]),
         since,
         limit,
+        params,
       );
     });
   }
@@ -239,6 +295,7 @@ export class ExchangeQueries extends ccxt.Exchange {
     symbol: ccxt.Str,
     since: ccxt.Int,
     limit: ccxt.Int,
+    params?: RangeParameters,
   ): Promise<ccxt.Order[]> {
     return this.runCall(({ client, converter }) => {
       const records = client.iterateOrderHistory({ market: this.findMarket(client, symbol), startMs: since });
@@ -246,7 +303,7 @@ export class ExchangeQueries extends ccxt.Exchange {
       const orders = mapRows(records, (order) =>
         order.status !== "replaced" && order.status === (status ?? order.status) ? [converter.convertOrder(order)] : [],
       );
-      return selectRows(orders, since, limit);
+      return selectRows(orders, since, limit, params);
     });
   }
 

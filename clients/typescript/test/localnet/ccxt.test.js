@@ -138,3 +138,58 @@ test("errors have ccxt's classes", async (context) => {
   const otherChain = { endpoints: endpoints.slice(0, 1), chainId: "ab".repeat(32) };
   await assert.rejects(openExchange(context, { options: otherChain }).loadMarkets(), ccxt.ExchangeNotAvailable);
 });
+
+test("an invalid argument changes nothing", async (context) => {
+  const [exchange, maker, symbol] = [
+    await openFundedExchange(context),
+    await openFundedExchange(context),
+    "M7/USD:USD",
+  ];
+  await maker.createLimitSellOrder(symbol, 5, 1001);
+  await maker.createLimitBuyOrder(symbol, 5, 999);
+  await exchange.createMarketBuyOrder(symbol, 1);
+  const { id } = await exchange.createLimitBuyOrder(symbol, 1, 990);
+  const fetchSequence = async () => (await exchange.fetchBalance()).info.lastSequence;
+  const initialSequence = await fetchSequence();
+  const placeOrder = (params) => exchange.createOrder(symbol, "limit", "buy", 1, 990, params);
+  for (const [runCall, errorClass] of [
+    [() => exchange.withdraw("USD", 1, null), ccxt.BadRequest],
+    [() => exchange.withdraw("USD", 1, { address: "0xab" }), ccxt.BadRequest],
+    [() => exchange.withdraw("USD", 1, "0xab", undefined, { network: "other" }), ccxt.NotSupported],
+    [() => exchange.createOrder(symbol, "market", "buy", 1, undefined, { timeInForce: "PO" }), ccxt.InvalidOrder],
+    [() => exchange.createLimitBuyOrder(symbol, NaN, 990), ccxt.BadRequest],
+    [() => exchange.createLimitBuyOrder(symbol, 1, null), ccxt.BadRequest],
+    [() => placeOrder({ stopLoss: { triggerPrice: 900, limitPrice: 899 } }), ccxt.NotSupported],
+    [() => placeOrder({ stopLoss: { triggerPrice: 900, type: "limit" } }), ccxt.InvalidOrder],
+    [() => exchange.editOrder(id, symbol, "limit", "sell", 1, 1005), ccxt.InvalidOrder],
+    [() => exchange.editOrder(id, SYMBOL, "limit", "buy", 1, 991), ccxt.InvalidOrder],
+    [() => exchange.closePosition(symbol, "short"), ccxt.InvalidOrder],
+    [() => exchange.cancelAllOrdersAfter(NaN), ccxt.BadRequest],
+    [() => exchange.fetchMyTrades(symbol, undefined, undefined, { endTime: 1 }), ccxt.NotSupported],
+  ]) {
+    await assert.rejects(runCall, errorClass, String(runCall));
+  }
+  assert.equal(await fetchSequence(), initialSequence);
+});
+
+test("parameters apply to exits and filter lists", async (context) => {
+  const [exchange, symbol] = [await openFundedExchange(context), "M5/USD:USD"];
+  await (await openFundedExchange(context)).createLimitSellOrder(symbol, 2, 1000);
+  const stopLoss = { triggerPrice: 900, price: 899, type: "market" };
+  const first = await exchange.createMarketBuyOrder(symbol, 1, { stopLoss, slippage: 0.05 });
+  const { id, timestamp } = await exchange.createLimitBuyOrder(symbol, 2, 1000);
+  const [stop, ...otherTriggers] = await exchange.fetchOpenOrders(symbol, undefined, undefined, { trigger: true });
+  assert.deepEqual([stop.type, stop.info.maxSlippagePpm, otherTriggers], ["market", 50_000, []]);
+  const listIds = async (rows, name) => (await rows).map((row) => row[name]);
+  assert.deepEqual(await listIds(exchange.fetchOpenOrders(symbol, undefined, undefined, { trigger: false }), "id"), [
+    id,
+  ]);
+  assert.deepEqual(await listIds(exchange.fetchMyTrades(symbol, undefined, 1, { until: timestamp - 1 }), "order"), [
+    first.id,
+  ]);
+  while ((await exchange.fetchOHLCV(symbol)).length === 0) await exchange.sleep(50);
+  assert.deepEqual(
+    await exchange.fetchOHLCV(symbol, "1m", undefined, undefined, { until: first.timestamp - 60_000 }),
+    [],
+  );
+});
