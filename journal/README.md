@@ -3,6 +3,7 @@
 Each entry records one decision: the problem, the options with their measurements, and the wrong guesses. An entry describes the
 code at the time of its decision, and its figures belong to the builds that it names. [The manual](../README.md#documentation) describes
 the present product. A superseded entry says at its top what has changed since. A section "Details at release 0.5.0" holds constants and algorithms that the manual omits.
+The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squashed, so those commits and the prototypes that they held are not in the history.
 
 ## Consensus
 
