@@ -37,6 +37,19 @@ TEST(LatencyScenarioTest, LatencyCoversThreeRoundsOfVotesAndTheClientsRoundTrip)
   EXPECT_NEAR(mean_ms, report.at_validator.p50, report.at_validator.p50 / 4);
 }
 
+// Two sites lack one vote for a quorum, so each height waits for votes that travel 80 ms. Without pacing, p50 is 449
+// ms.
+TEST(LatencyScenarioTest, PacedEarlyProposalsHoldTheLatestRequests) {
+  set_log_level(LogLevel::off);
+  const LatencyReport report = measure_latency({.network = TestNetwork::four_sites,
+                                                .validator_count = 21,
+                                                .lost_packets_per_million = 0,
+                                                .request_weight = 100,
+                                                .warmup_s = 15});
+  fmt::print("{}\n", format_report(report));
+  EXPECT_LT(report.at_validator.p50, 430);
+}
+
 TEST(LatencyScenarioTest, FalseEarlyProposalsPartialVotesAndRepairFloodsGetNoOrderRefused) {
   using enum liar::Behavior;
   EXPECT_LT(measure_small_network({early_proposals, partial_votes, repair_floods}).at_validator.p99, 2'500);
