@@ -6,6 +6,7 @@ import json
 import os
 import resource
 import time
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from pathlib import Path
@@ -45,24 +46,17 @@ class Target:
         return int(1000 * duration_s * rates["block_count"] // rates["window_ms"])
 
     async def collect_keys(self, min_count: int) -> None:
-        """Reads signers from the latest blocks. A batch holds length-prefixed requests that start with the signer."""
+        """Finds the owner keys of the accounts that the latest blocks name."""
         self.height = (await self.fetch_json("/v1/status"))["committed_height"]
-        counts: dict[str, int] = {}
+        event_counts: Counter[int] = Counter()
         for height in range(self.height, 0, -1):
-            for batch in (await self.fetch_json(f"/v1/blocks/{height}/requests")).get("batches", []):
-                data, offset = bytes.fromhex(batch["requests"]), 0
-                while offset < len(data):
-                    size, offset = (
-                        (data[offset], offset + 1)
-                        if data[offset] < 0x80
-                        else (data[offset] & 0x7F | data[offset + 1] << 7, offset + 2)
-                    )
-                    key = data[offset : offset + 32].hex()
-                    counts[key] = counts.get(key, 0) + 1
-                    offset += size
-            if len(counts) >= min_count:
+            for receipt in (await self.fetch_json(f"/v1/blocks/{height}/results?or_next=true"))["receipts"]:
+                event_counts.update(event["account"]["id"] for event in receipt["events"] if event.get("account"))
+            if len(event_counts) >= min_count:
                 break
-        self.keys = sorted(counts, key=lambda key: -counts[key])
+        self.keys = [
+            (await self.fetch_json(f"/v1/account-ids/{account}"))["owner"] for account, _ in event_counts.most_common()
+        ]
 
     @asynccontextmanager
     async def open_stream(
