@@ -3,22 +3,30 @@
 namespace furrow::storage {
 
 void SegmentEntries::add_entries(std::span<const IndexEntry> entries) {
-  for (const IndexEntry& entry : entries) entries_.set_value(--newest_key_, entry);
+  for (const IndexEntry& entry : entries) {
+    entries_.set_value({entry.kind, entry.heights.last, entry_count_++}, entry);
+    max_height_count_ = std::max(max_height_count_, entry.heights.last.value - entry.heights.after.value);
+  }
 }
 
 std::optional<IndexEntry> SegmentEntries::find_newest_entry(EntryKind kind, Height height) const {
   std::optional<IndexEntry> found;
-  entries_.visit_from(newest_key_, [&](std::int64_t /*key*/, const IndexEntry& entry) {
-    if (entry.kind == kind && entry.heights.contains(height)) found = entry;
-    return !found;
+  std::size_t min_index = 0;
+  entries_.visit_from({kind, height}, [&](const Key& key, const IndexEntry& entry) {
+    if (key.kind != kind || key.last_height.value - height.value >= max_height_count_) return false;
+    if (key.index >= min_index && entry.heights.contains(height)) {
+      found = entry;
+      min_index = key.index;
+    }
+    return true;
   });
   return found;
 }
 
 std::vector<IndexEntry> SegmentEntries::list_entries() const {
-  std::vector<IndexEntry> entries(static_cast<std::size_t>(-newest_key_));
-  entries_.visit_from(newest_key_, [&](std::int64_t key, const IndexEntry& entry) {
-    entries[static_cast<std::size_t>(-key - 1)] = entry;
+  std::vector<IndexEntry> entries(entry_count_);
+  entries_.visit_from({}, [&](const Key& key, const IndexEntry& entry) {
+    entries[key.index] = entry;
     return true;
   });
   return entries;

@@ -18,8 +18,16 @@ class SegmentEntries {
   [[nodiscard]] std::vector<IndexEntry> list_entries() const;
 
  private:
-  PersistentMap<std::int64_t, IndexEntry> entries_;  // Each entry has a lower key than the one before it.
-  std::int64_t newest_key_ = 0;
+  struct Key {
+    EntryKind kind{};
+    Height last_height;
+    std::size_t index = 0;  // In the order of addition.
+    auto operator<=>(const Key&) const = default;
+  };
+
+  PersistentMap<Key, IndexEntry> entries_;
+  std::size_t entry_count_ = 0;
+  std::uint64_t max_height_count_ = 0;  // Of one entry.
 };
 
 struct SegmentDescription {

@@ -22,6 +22,27 @@ TEST(SegmentTableTest, ReadRetryMakesNoProgressOnAnEntryWithoutHeights) {
   EXPECT_FALSE(restore_readable_entries(catalog));
 }
 
+TEST(SegmentTableTest, FindsTheNewestOfOverlappingEntries) {
+  sim::Random random{1};
+  SegmentEntries entries;
+  std::vector<IndexEntry> added;
+  while (added.size() < 300) {
+    const Height after{random.draw_below(600)};
+    const EntryKind kind = random.draw_chance(50) ? EntryKind::commit : EntryKind::results;
+    added.push_back({kind, {after, after + 1 + random.draw_below(1 + (added.size() / 10))}});
+    added.back().location.offset = added.size();
+    entries.add_entries({&added.back(), 1});
+    for (Height height; height.value < 640; height = height + 1) {
+      std::optional<IndexEntry> expected;
+      for (const IndexEntry& entry : added) {
+        if (entry.kind == kind && entry.heights.contains(height)) expected = entry;
+      }
+      ASSERT_EQ(entries.find_newest_entry(kind, height), expected);
+    }
+  }
+  EXPECT_EQ(entries.list_entries(), added);
+}
+
 TEST(SegmentTableTest, AgreesWithAScanOfAllSegmentsAfterEveryChange) {
   sim::Random random{1};
   const auto draw_range = [&] {
