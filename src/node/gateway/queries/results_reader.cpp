@@ -12,22 +12,14 @@ std::size_t estimate_memory_bytes(const ProvenResults& block) {
          2 * sizeof(Hash) * block.results->pages.get_page_count();
 }
 
-// Evicts the blocks that were added first, but never the one just added.
-void add_cached_block(const ProvenResults& block, std::size_t capacity_bytes, std::deque<ProvenResults>& blocks,
-                      std::size_t& size_bytes) {
-  size_bytes += estimate_memory_bytes(blocks.emplace_back(block));
-  blocks.back().decoded_archive_bytes = 0;
-  for (; size_bytes > capacity_bytes && blocks.size() > 1; blocks.pop_front()) {
-    size_bytes -= estimate_memory_bytes(blocks.front());
-  }
-}
-
 }  // namespace
 
 void RecentHistory::add_block(const ProvenResults& block) {
   const std::lock_guard lock{mutex_};
-  add_cached_block(block, kCapacityBytes, blocks_, size_bytes_);
-  for (; blocks_.front().header.time_ms + kMaxAgeMs < block.header.time_ms; blocks_.pop_front()) {
+  size_bytes_ += estimate_memory_bytes(blocks_.emplace_back(block));
+  for (; blocks_.size() > 1 &&
+         (size_bytes_ > kCapacityBytes || blocks_.front().header.time_ms + kMaxAgeMs < block.header.time_ms);
+       blocks_.pop_front()) {
     size_bytes_ -= estimate_memory_bytes(blocks_.front());
   }
 }
@@ -54,15 +46,22 @@ Result<ProvenResults> RecentHistory::read_results(Height height) const {
 }
 
 Result<ProvenResults> ResultsReader::read_results(Height height) {
+  if (auto block = history_.find_block(height)) return *std::move(block);
   std::unique_lock lock{mutex_};
-  const auto cached = std::ranges::find(cached_blocks_, height, get_height);
-  if (cached != cached_blocks_.end()) return *cached;
+  if (const auto cached = cached_blocks_.find(height); cached != cached_blocks_.end()) return cached->second;
   lock.unlock();
 
   Result<ProvenResults> block = history_.read_results(height);
   if (!block || get_height(*block) != height) return block;
   lock.lock();
-  add_cached_block(*block, kCapacityBytes, cached_blocks_, cached_bytes_);
+  const auto [entry, is_new] = cached_blocks_.try_emplace(height, *block);
+  if (!is_new) return block;
+  entry->second.decoded_archive_bytes = 0;
+  cached_bytes_ += estimate_memory_bytes(*block);
+  eviction_order_.push_back(height);
+  for (; cached_bytes_ > kCapacityBytes && eviction_order_.size() > 1; eviction_order_.pop_front()) {
+    cached_bytes_ -= estimate_memory_bytes(cached_blocks_.extract(eviction_order_.front()).mapped());
+  }
   return block;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <mutex>
 
 #include "history_index/index.h"
@@ -49,6 +50,8 @@ class RecentHistory final : public CommittedHistory {
 
   // Blocks are added in ascending height.
   void add_block(const ProvenResults& block);
+  // Returns the block only if it is in memory.
+  [[nodiscard]] std::optional<ProvenResults> find_block(Height height) const;
 
   [[nodiscard]] Result<ExecutionHeader> read_header(Height height) const override;
   [[nodiscard]] Result<FullBlock> read_block(Height height) const override { return history_->read_block(height); }
@@ -65,8 +68,6 @@ class RecentHistory final : public CommittedHistory {
   // About half a second of results at a million orders per second. At lower rates the age is the limit.
   static constexpr std::size_t kCapacityBytes = 32 * kMebibyte;
   static constexpr UnixTimeMs kMaxAgeMs = 3'000;
-
-  [[nodiscard]] std::optional<ProvenResults> find_block(Height height) const;
 
   std::shared_ptr<const CommittedHistory> history_;
   mutable std::mutex mutex_;
@@ -97,7 +98,8 @@ class ResultsReader {
   RecentHistory history_;
   const history_index::Index& index_;
   std::mutex mutex_;
-  std::deque<ProvenResults> cached_blocks_;
+  std::map<Height, ProvenResults> cached_blocks_;
+  std::deque<Height> eviction_order_;
   std::size_t cached_bytes_ = 0;
 };
 
