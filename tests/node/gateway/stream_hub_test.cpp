@@ -127,6 +127,16 @@ TEST_F(StreamHubTest, OvertakenBookSubscribersGetSumsFromTheHistory) {
   }
 }
 
+TEST_F(StreamHubTest, SingleOvertakenBookSubscriberGetsAFrameForEachBlock) {
+  constexpr std::size_t kBlockCount = BlockLog::kMaxBlockCount + 100;
+  const auto subscriber = add_book_subscribers(1).front();
+  commit_while_busy(kBlockCount);
+  pool.get_context().poll();
+  EXPECT_EQ(count_restarts(), 1);
+  expect_every_book_change(*subscriber);
+  EXPECT_EQ(subscriber->frames.size(), 1 + kBlockCount);
+}
+
 TEST_F(StreamHubTest, ResumesFromTheLogOnlyIfItHasTheStreamsContent) {
   add_book_subscribers(1);
   commit_while_busy(10);

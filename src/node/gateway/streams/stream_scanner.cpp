@@ -6,6 +6,8 @@ namespace {
 constexpr std::size_t kMaxSubscriptionsPerScan = 1'024;
 // Under congestion a scan's frames wait for their connections' turns, which takes far longer than the scan.
 constexpr std::size_t kMaxUnsentScanCount = 16;
+// While this many other connections wait for a scan, a book stream gets one frame for all blocks of a scan.
+constexpr std::size_t kBusyConnectionCount = 16;
 // No ReadBudget covers more heights.
 constexpr std::uint64_t kMaxScanHeightCount = 256;
 
@@ -64,10 +66,10 @@ void StreamScanner::queue_scan(const std::shared_ptr<Subscriber>& subscriber) {
       });
     }
     std::vector<CatchUp> catch_ups;
+    const bool is_busy = queued_subscribers_.size() >= kBusyConnectionCount || environment_.scheduler.is_congested();
     for (const SharedSubscription& subscription : *subscriptions) {
       const Client& client = *subscription->subscriber->get_client();
-      const bool is_summed =
-          subscription->allows_sums() && (subscription->was_overtaken || environment_.scheduler.is_congested());
+      const bool is_summed = subscription->allows_sums() && is_busy;
       catch_ups.push_back({subscription->position, client.get_format(), subscription->subscriber.get(),
                            get_max_frame_bytes(environment_, *client.get_share()), is_summed});
     }

@@ -114,7 +114,6 @@ void Subscriber::restart_overtaken_subscriptions() {
   for (const SharedSubscription& subscription : subscriptions_) {
     if (!subscription->is_live()) continue;
     if (subscription->next_sequence < context_.log.get_first_sequence()) {
-      subscription->was_overtaken = true;
       context_.restart_subscription(subscription);
     } else {
       sequence_ = std::min(*sequence_, subscription->next_sequence);

@@ -30,8 +30,7 @@ struct Subscription {
   std::uint64_t next_sequence = 0;  // While it is live, it needs no earlier block of the BlockLog.
   boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> waiting_hook;
   std::unique_ptr<StreamFrame> conflated_frame;
-  Height resolved_height;      // Of the state in which position.key was resolved.
-  bool was_overtaken = false;  // By the BlockLog. A frame for each block would leave it behind again.
+  Height resolved_height;  // Of the state in which position.key was resolved.
 
   // Whether its next frames come from the BlockLog.
   [[nodiscard]] bool is_live() const { return route != nullptr && !scan; }
