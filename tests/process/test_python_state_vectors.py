@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+from dataclasses import replace
+from random import Random
 
 import pytest
 
@@ -56,3 +58,32 @@ def test_proof_gives_the_answer_of_the_vector(case):
             check_answer(
                 {page.index: page.data for page in proof.pages if page is not omitted_page}, query, case["answer"]
             )
+
+
+def list_mutants(proof, random):
+    """Returns proofs with one changed, removed or inserted mask, sibling or page."""
+    masks, siblings, pages = proof.sibling_masks, proof.sibling_digests, proof.pages
+    mutants = []
+    for index in range(len(masks)):
+        for bit in range(8):
+            changed_masks = masks[:index] + bytes([masks[index] ^ 1 << bit]) + masks[index + 1 :]
+            offset = 32 * (int.from_bytes(masks[:index]).bit_count() + (masks[index] % (1 << bit)).bit_count())
+            for inserted in (b"", bytes(32), random.randbytes(32)):
+                changed_siblings = siblings[:offset] + inserted + siblings[offset:]
+                mutants.append(replace(proof, sibling_masks=changed_masks, sibling_digests=changed_siblings))
+    mutants += [replace(proof, sibling_masks=value) for value in (masks[:-1], masks + b"\0")]
+    mutants += [replace(proof, sibling_digests=value) for value in (siblings[:-32], siblings[:-1], siblings * 2)]
+    for index, page in enumerate(pages):
+        flipped_data = (int.from_bytes(page.data) ^ 1 << random.randrange(2048)).to_bytes(256)
+        for changed in ([], [page, page], [replace(page, data=flipped_data)], [replace(page, index=page.index + 8**9)]):
+            if changed or any(page.data):  # A zero page can be omitted, because its digest is zero.
+                mutants.append(replace(proof, pages=pages[:index] + changed + pages[index + 1 :]))
+    return mutants
+
+
+@pytest.mark.parametrize("case", VECTORS["state_proofs"]["cases"], ids=lambda case: case["query"]["json"]["type"])
+def test_no_mutant_of_a_multiproof_is_accepted(case):
+    proof = records.STATE_PROOF_CODEC.decode_value(bytes.fromhex(case["encoded_proof"])).multiproof
+    for mutant in list_mutants(proof, Random(1)):
+        with pytest.raises(furrow.ProofError):
+            verify_multiproof(bytes.fromhex(VECTORS["state_proofs"]["state_hash"]), mutant)

@@ -86,7 +86,12 @@ def _make_integer_format(bounds: range) -> _Format:
                 raise ValueError(f"the integer before offset {offset} is outside {minimum} to {maximum}")
         return (value >> 1) ^ -(value & 1) if is_signed else value, offset
 
-    return _Format(write, read, lambda value: check_range(int(value) if isinstance(value, str) else value))
+    def parse_json(value: Any) -> Any:
+        if type(value) is int and minimum <= value <= maximum:
+            return value
+        return check_range(int(value) if isinstance(value, str) else value)
+
+    return _Format(write, read, parse_json)
 
 
 def _make_bytes_format(fixed_size: int | None) -> _Format:

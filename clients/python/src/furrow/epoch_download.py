@@ -44,8 +44,10 @@ def find_highest_certificate(document: Any) -> QuorumCertificate | None:
         value = values.pop()
         if isinstance(value, dict) and "certificate" in value:
             certificates.append(_CERTIFICATE_CODEC.parse_json(value["certificate"]))
-        elif isinstance(value, dict | list):
-            values += value.values() if isinstance(value, dict) else value
+        elif isinstance(value, dict):
+            values += [member for name, member in value.items() if name != "pages"]  # Most of a proof.
+        elif isinstance(value, list):
+            values += value
     return max(certificates, key=lambda certificate: certificate.data.height) if certificates else None
 
 

@@ -124,7 +124,8 @@ class ProvenState:
     def read_open_orders(self, key: bytes) -> OpenOrders:
         if (account_id := self.find_account_id(key)) is None:
             return OpenOrders([], self.height, self.is_verified)
-        orders = [order for order in self.list_proven_orders() if order.account == account_id]
+        records = tables.ORDERS.list_account_records(self._pages, account_id)
+        orders = [self._describe_order(order) for order in records if order.price]
         _check_count("orders", orders, tables.ACCOUNTS.read_record(self._pages, account_id).order_count)
         return OpenOrders(sorted(orders, key=lambda order: order.client_order_id), self.height, self.is_verified)
 
@@ -172,23 +173,19 @@ class ProvenState:
         return MarketValuation(self._genesis, market, tables.MARKETS.read_record(self._pages, market))
 
     def _list_positions(self, account_id: int, expected_count: int) -> list[tuple[tables.Position, MarketValuation]]:
-        records = tables.POSITIONS.iterate_records(self._pages)
-        positions = [position for _, position in records if position.size and position.account == account_id]
+        records = tables.POSITIONS.list_account_records(self._pages, account_id)
+        positions = [position for position in records if position.size]
         _check_count("positions", positions, expected_count).sort(key=lambda position: position.market_index)
         return [(position, self._read_valuation(position.market_index)) for position in positions]
 
     def _list_trade_keys(self, account_id: int, expected_count: int) -> list[bytes]:
-        records = tables.TRADE_KEYS.iterate_records(self._pages)
-        keys = sorted(record.key for _, record in records if record.is_active and record.account == account_id)
+        records = tables.TRADE_KEYS.list_account_records(self._pages, account_id)
+        keys = sorted(record.key for record in records if record.is_active)
         return _check_count("trade keys", keys, expected_count)
 
     def _list_trigger_orders(self, account_id: int, expected_count: int) -> list[TriggerOrderInfo]:
-        records = tables.TRIGGER_ORDERS.iterate_records(self._pages)
-        orders = [
-            _describe_trigger_order(order)
-            for _, order in records
-            if order.trigger_price and order.account == account_id
-        ]
+        records = tables.TRIGGER_ORDERS.list_account_records(self._pages, account_id)
+        orders = [_describe_trigger_order(order) for order in records if order.trigger_price]
         return sorted(_check_count("trigger orders", orders, expected_count), key=lambda order: order.client_order_id)
 
     def _list_levels(self, side_index: int) -> list[BookLevel]:

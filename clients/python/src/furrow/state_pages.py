@@ -1,9 +1,11 @@
 """Verifies pages of the state against a state hash, and decodes their fixed-layout records."""
 
 import itertools
-from collections.abc import Iterator
+import operator
+import struct
+from collections.abc import Callable, Iterator, Sequence
 from hashlib import sha256
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 from furrow.errors import ProofError
 from furrow.proof_records import Multiproof
@@ -14,6 +16,7 @@ TREE_ARITY = 8
 INNER_LEVEL_COUNT = 9
 _ZERO_NODE = bytes(PAGE_BYTES)
 _ZERO_DIGEST = bytes(DIGEST_BYTES)
+_STRUCT_CODES = {"u8": "B", "u16": "H", "u32": "I", "u64": "Q", "i32": "i", "i64": "q"}
 
 Pages = dict[int, bytes]  # By page index.
 R = TypeVar("R")
@@ -23,23 +26,31 @@ def _hash_node(node: bytes) -> bytes:
     return _ZERO_DIGEST if node == _ZERO_NODE else sha256(node).digest()
 
 
+def _make_children_getter(mask: int) -> Callable[[list[bytes]], tuple[bytes, ...]]:
+    """The getter takes the siblings that `mask` selects, followed by the zero digest, and returns all children."""
+    indexes = itertools.count()
+    return operator.itemgetter(*(next(indexes) if mask >> position & 1 else -1 for position in range(TREE_ARITY)))
+
+
+_CHILDREN_GETTERS = [_make_children_getter(mask) for mask in range(1 << TREE_ARITY)]
+
+
 def _hash_level(digests: dict[int, bytes], masks: Iterator[int], siblings: Iterator[bytes]) -> dict[int, bytes]:
     """Returns the digests of the parents of `digests`, whose keys are ascending node indexes."""
-    parent_digests = {}
-    for parent_index in dict.fromkeys(index // TREE_ARITY for index in digests):
-        if (mask := next(masks, None)) is None:
-            raise ProofError("sibling_masks is too short")
-        children = []
-        for position in range(TREE_ARITY):
-            digest = digests.get(parent_index * TREE_ARITY + position)
-            if mask >> position & 1:
-                if digest is not None:
-                    raise ProofError("sibling_masks selects a node that the pages determine")
-                if (digest := next(siblings, _ZERO_DIGEST)) == _ZERO_DIGEST:
-                    raise ProofError("sibling_digests is too short or has a zero digest")
-            children.append(digest or _ZERO_DIGEST)
-        parent_digests[parent_index] = _hash_node(b"".join(children))
-    return parent_digests
+    parents: dict[int, list[bytes]] = {}
+    for index, digest in digests.items():
+        parent_index, position = divmod(index, TREE_ARITY)
+        if parent_index not in parents:
+            if (mask := next(masks, None)) is None:
+                raise ProofError("sibling_masks is too short")
+            selected = [*itertools.islice(siblings, mask.bit_count()), _ZERO_DIGEST]
+            if selected.index(_ZERO_DIGEST) < mask.bit_count():
+                raise ProofError("sibling_digests is too short or has a zero digest")
+            children = parents[parent_index] = list(_CHILDREN_GETTERS[mask](selected))
+        if children[position] != _ZERO_DIGEST:
+            raise ProofError("sibling_masks selects a node that the pages determine")
+        children[position] = digest
+    return {index: _hash_node(b"".join(children)) for index, children in parents.items()}
 
 
 def verify_multiproof(state_hash: bytes, proof: Multiproof) -> None:
@@ -47,8 +58,8 @@ def verify_multiproof(state_hash: bytes, proof: Multiproof) -> None:
         raise ProofError("the indexes of the state pages do not ascend")
     if any(len(page.data) != PAGE_BYTES for page in proof.pages) or len(proof.sibling_digests) % DIGEST_BYTES:
         raise ProofError(f"expected state pages of {PAGE_BYTES} bytes and digests of {DIGEST_BYTES} bytes")
-    masks, offsets = iter(proof.sibling_masks), range(0, len(proof.sibling_digests), DIGEST_BYTES)
-    siblings = (proof.sibling_digests[offset : offset + DIGEST_BYTES] for offset in offsets)
+    masks = iter(proof.sibling_masks)
+    siblings = map(operator.itemgetter(0), struct.iter_unpack(f"{DIGEST_BYTES}s", proof.sibling_digests))
     digests = {page.index: _hash_node(page.data) for page in proof.pages}
     for _ in range(INNER_LEVEL_COUNT):
         digests = _hash_level(digests, masks, siblings)
@@ -67,26 +78,47 @@ class Table(Generic[R]):
         self._record_type = record_type
         self._capacity = capacity
         self._records_per_page = PAGE_BYTES // record_size
-        self._fields: list[tuple[slice, str]] = []
-        for offset, type_name in fields.values():
-            size = int(type_name.removeprefix("bytes")) if type_name.startswith("bytes") else int(type_name[1:]) // 8
-            self._fields.append((slice(offset, offset + size), type_name[0]))
+        self._field_names = list(fields)
+        # The index and the signedness of each integer that `struct` returns as bytes.
+        self._wide_fields: list[tuple[int, bool]] = []
+        layout = "<"
+        for index, (offset, type_name) in enumerate(fields.values()):
+            code = _STRUCT_CODES.get(type_name)
+            if type_name.startswith("bytes"):
+                code = f"{type_name.removeprefix('bytes')}s"
+            elif code is None:
+                code = f"{int(type_name[1:]) // 8}s"
+                self._wide_fields.append((index, type_name.startswith("i")))
+            layout += f"{offset - struct.calcsize(layout)}x{code}"
+        self._layout = struct.Struct(f"{layout}{record_size - struct.calcsize(layout)}x")
 
     def read_record(self, pages: Pages, index: int) -> R:
         page_offset, position = divmod(index, self._records_per_page)
         page = pages.get(self.first_page + page_offset)
         if page is None or index >= self._capacity:
             raise ProofError(f"the proof lacks the {self._record_type.__name__} at index {index}")
-        data = page[position * self.record_size :]
-        values = [
-            data[span] if kind == "b" else int.from_bytes(data[span], "little", signed=kind == "i")
-            for span, kind in self._fields
-        ]
-        return self._record_type(*values)
+        return self._make_record(self._layout.unpack_from(page, position * self.record_size))
 
     def iterate_records(self, pages: Pages) -> Iterator[tuple[int, R]]:
         """Yields the index and the content of each of this table's records in `pages`, whether used or not."""
-        for page_index in pages:
-            if 0 <= (first_index := (page_index - self.first_page) * self._records_per_page) < self._capacity:
-                for index in range(first_index, min(first_index + self._records_per_page, self._capacity)):
-                    yield index, self.read_record(pages, index)
+        return ((index, self._make_record(values)) for index, values in self._iterate_values(pages))
+
+    def list_account_records(self, pages: Pages, account_id: int) -> list[R]:
+        """Returns the records in `pages` whose `account` is `account_id`, whether used or not."""
+        field_index = self._field_names.index("account")
+        rows = self._iterate_values(pages)
+        return [self._make_record(values) for _, values in rows if values[field_index] == account_id]
+
+    def _iterate_values(self, pages: Pages) -> Iterator[tuple[int, tuple[Any, ...]]]:
+        end_page = self.first_page + -(-self._capacity // self._records_per_page)
+        for page_index in [index for index in pages if self.first_page <= index < end_page]:
+            first_index = (page_index - self.first_page) * self._records_per_page
+            size = min(self._records_per_page, self._capacity - first_index) * self.record_size
+            yield from enumerate(self._layout.iter_unpack(pages[page_index][:size]), first_index)
+
+    def _make_record(self, values: Sequence[Any]) -> R:
+        if self._wide_fields:
+            values = list(values)
+            for index, is_signed in self._wide_fields:
+                values[index] = int.from_bytes(values[index], "little", signed=is_signed)
+        return self._record_type(*values)

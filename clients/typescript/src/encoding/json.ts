@@ -37,11 +37,24 @@ function convertShape(shape: Shape, json: unknown, path: string): unknown {
     return json.map((element, index) => convertShape(shape[0] as Shape, element, `${path}[${index}]`));
   }
   checkJson(isObject(json), "an object", json, path);
-  const members = Object.entries(shape).map(([member, memberShape]) => {
-    const name = member.replace(/[A-Z]|\d+h$/g, "_$&").toLowerCase();
-    return [member, convertShape(memberShape, json[name], `${path}.${name}`)];
-  });
-  return Object.fromEntries(members);
+  const result: Record<string, unknown> = {};
+  for (const { member, name, memberShape } of listMembers(shape))
+    result[member] = convertShape(memberShape, json[name], `${path}.${name}`);
+  return result;
+}
+
+const membersByShape = new WeakMap<object, { member: string; name: string; memberShape: Shape }[]>();
+
+/** `name` is the member's name in JSON. */
+function listMembers(shape: Exclude<Shape, string>) {
+  let members = membersByShape.get(shape);
+  if (!members) {
+    members = Object.entries(shape).map(([member, memberShape]) => {
+      return { member, name: member.replace(/[A-Z]|\d+h$/g, "_$&").toLowerCase(), memberShape };
+    });
+    membersByShape.set(shape, members);
+  }
+  return members;
 }
 
 function convertType(name: string, json: unknown, path: string): unknown {

@@ -55,50 +55,81 @@ function verifyMultiproof(stateHash: Uint8Array, { pages, siblingMasks, siblingD
   }
 }
 
-function decodeField(bytes: Uint8Array, typeName: string): Uint8Array | number | bigint {
+type FieldReader = (page: DataView, rowOffset: number) => Uint8Array | number | bigint;
+
+function makeFieldReader(fieldOffset: number, typeName: string): FieldReader {
   const type = resolveType(typeName);
-  if (type.kind === "bytes") return Uint8Array.from(bytes.subarray(0, type.length ?? 0));
+  const getBytes = (page: DataView, rowOffset: number, length: number) =>
+    new Uint8Array(page.buffer, page.byteOffset + rowOffset + fieldOffset, length);
+  if (type.kind === "bytes") return (page, rowOffset) => getBytes(page, rowOffset, type.length ?? 0).slice();
   if (type.kind !== "integer") throw new TypeError(`a table cannot have a field of type ${typeName}`);
-  const unsigned = decodeLittleEndian(bytes.subarray(0, type.bitCount / 8));
-  const value = type.isSigned ? BigInt.asIntN(type.bitCount, unsigned) : unsigned;
-  return type.isBigint ? value : Number(value);
+  const readers: Record<string, FieldReader | undefined> = {
+    u8: (page, rowOffset) => page.getUint8(rowOffset + fieldOffset),
+    u16: (page, rowOffset) => page.getUint16(rowOffset + fieldOffset, true),
+    u32: (page, rowOffset) => page.getUint32(rowOffset + fieldOffset, true),
+    u64: (page, rowOffset) => page.getBigUint64(rowOffset + fieldOffset, true),
+    i64: (page, rowOffset) => page.getBigInt64(rowOffset + fieldOffset, true),
+  };
+  return (
+    readers[typeName] ??
+    ((page, rowOffset) => {
+      const unsigned = decodeLittleEndian(getBytes(page, rowOffset, type.bitCount / 8));
+      const value = type.isSigned ? BigInt.asIntN(type.bitCount, unsigned) : unsigned;
+      return type.isBigint ? value : Number(value);
+    })
+  );
+}
+
+const FIELD_READERS = Object.fromEntries(
+  Object.entries(TABLE_LAYOUTS).map(([table, { fields }]) => [
+    table,
+    new Map(Object.entries(fields).map(([name, [offset, type]]) => [name, makeFieldReader(offset, type)])),
+  ]),
+) as Record<keyof TableRows, Map<string, FieldReader>>;
+
+function decodeRow<T extends keyof TableRows>(table: T, page: DataView, rowOffset: number): TableRows[T] {
+  const row: Record<string, unknown> = {};
+  for (const [name, readField] of FIELD_READERS[table]) row[name] = readField(page, rowOffset);
+  return row as unknown as TableRows[T];
 }
 
 /** The pages that have been proven under one state hash. */
 export class StatePages {
-  private readonly pages = new Map<number, Uint8Array>();
+  private readonly pages = new Map<number, DataView>();
 
   constructor(private readonly stateHash: Uint8Array) {}
 
   /** Throws ProofError for a false proof. */
   addPages(proof: Multiproof): void {
     verifyMultiproof(this.stateHash, proof);
-    for (const { index, data } of proof.pages) this.pages.set(index, data);
+    for (const { index, data } of proof.pages)
+      this.pages.set(index, new DataView(data.buffer, data.byteOffset, PAGE_BYTES));
   }
 
   /** Throws ProofError if the row's page is not proven. */
   readRow<T extends keyof TableRows>(table: T, index: number): TableRows[T] {
-    const { firstPage, capacity, recordSize, fields } = TABLE_LAYOUTS[table];
+    const { firstPage, capacity, recordSize } = TABLE_LAYOUTS[table];
     const rowsPerPage = Math.floor(PAGE_BYTES / recordSize);
     const page = this.pages.get(firstPage + Math.floor(index / rowsPerPage));
     if (!page || index >= capacity) throw new ProofError(`the proof lacks row ${index} of ${table}`);
-    const row: Record<string, unknown> = {};
-    for (const [name, [offset, type]] of Object.entries(fields)) {
-      row[name] = decodeField(page.subarray((index % rowsPerPage) * recordSize + offset), type);
-    }
-    return row as unknown as TableRows[T];
+    return decodeRow(table, page, (index % rowsPerPage) * recordSize);
   }
 
-  /** Returns every proven row of `table` by its index, whether it is used or not. */
-  readRows<T extends keyof TableRows>(table: T): Map<number, TableRows[T]> {
+  /** Returns every proven row of `table` by its index, used or not. With `accountId`, only those of that `account`. */
+  readRows<T extends keyof TableRows>(table: T, accountId?: number): Map<number, TableRows[T]> {
     const { firstPage, capacity, recordSize } = TABLE_LAYOUTS[table];
     const rowsPerPage = Math.floor(PAGE_BYTES / recordSize);
+    const readAccountId = FIELD_READERS[table].get("account");
     const rows = new Map<number, TableRows[T]>();
-    for (const pageIndex of this.pages.keys()) {
+    for (const [pageIndex, page] of this.pages) {
       if (pageIndex < firstPage) continue;
       const firstIndex = (pageIndex - firstPage) * rowsPerPage;
       const endIndex = Math.min(firstIndex + rowsPerPage, capacity);
-      for (let index = firstIndex; index < endIndex; index++) rows.set(index, this.readRow(table, index));
+      for (let index = firstIndex; index < endIndex; index++) {
+        const rowOffset = (index - firstIndex) * recordSize;
+        if (accountId === undefined || readAccountId?.(page, rowOffset) === accountId)
+          rows.set(index, decodeRow(table, page, rowOffset));
+      }
     }
     return rows;
   }
