@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import http.client
+import itertools
 import json
 import re
 import subprocess
@@ -157,8 +158,11 @@ def test_errors_match_the_specification(shared_localnet, maker):
 
 
 def test_websocket_frames_match_the_specification(shared_localnet, maker):
+    validator = shared_localnet.validators[1]
+    client_order_ids = itertools.count(1000)
+
     async def collect_frame_types() -> set[str]:
-        url = f"{shared_localnet.validators[1].api_url}/v1/ws"
+        url = f"{validator.api_url}/v1/ws"
         async with aiohttp.ClientSession() as session, session.ws_connect(url) as socket:
             await send_frame(socket, type="configure", finality_interval_ms=100, omit_repeated_signatures=True)
             account_stream = {"type": "account", "key": maker.public_key}
@@ -169,13 +173,23 @@ def test_websocket_frames_match_the_specification(shared_localnet, maker):
                     pass
             while (await receive_frame(socket))["type"] != "state":
                 pass
-            await send_frame(socket, type="submit", requests=[maker.sign_order(3, market=1)], send_pending_results=True)
+            request = maker.sign_order(next(client_order_ids), market=1)
+            await send_frame(socket, type="submit", requests=[request], send_pending_results=True)
             frame_types = set()
             while not ((frame := await receive_frame(socket))["type"] == "stream" and frame["book_changes"]):
                 frame_types.add(frame["type"])
             return frame_types
 
-    assert asyncio.run(collect_frame_types()) >= {"accepted", "pending", "pending_stream", "committed", "stream"}
+    def collect_own_frame_types() -> set[str] | None:
+        """Returns None if the validator lagged and reported a peer's receipt, which no `pending` frame precedes."""
+        fetched_count = validator.fetch_metrics()["furrow_gateway_fetched_receipts_total"]
+        frame_types = asyncio.run(collect_frame_types())
+        assert "committed" in frame_types
+        is_own = validator.fetch_metrics()["furrow_gateway_fetched_receipts_total"] == fetched_count
+        return frame_types if is_own else None
+
+    frame_types = wait_until(collect_own_frame_types, "the validator reports a result of its own execution")
+    assert frame_types >= {"accepted", "pending", "pending_stream", "committed", "stream"}
 
 
 def index_book(book: dict[str, Any]) -> Counter[tuple[str, int]]:
