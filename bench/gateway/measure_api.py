@@ -1,10 +1,11 @@
-"""Measures the client API of a running localnet that `furrow bench` is loading. See docs/performance-api.md."""
+"""Measures the streams of a running localnet that `furrow bench` is loading. See docs/performance-api.md."""
 
 import argparse
 import asyncio
 import json
 import os
 import resource
+import statistics
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -20,7 +21,6 @@ FAILOVER_AGE_S = 10
 RESUME_TIMEOUT_S = 20
 MAX_LIVE_AGE_MS = 2000
 CONCURRENT_HANDSHAKE_COUNT = 200
-SAMPLED_BLOCK_COUNT = 8
 SAMPLED_KEY_COUNT = 1000
 
 
@@ -68,60 +68,22 @@ class Target:
             yield socket
 
 
-async def print_timing(name: str, run_once: Callable[[int], Awaitable[int]], repeat_count: int) -> None:
-    """`run_once` takes the repetition's index and returns the number of bytes received."""
+async def print_timing(name: str, run_once: Callable[[], Awaitable[int]], repeat_count: int) -> None:
+    """`run_once` returns the number of bytes received."""
     durations_ms, byte_count = [], 0
-    for index in range(repeat_count):
+    for _ in range(repeat_count):
         start = time.perf_counter()
-        byte_count += await run_once(index)
+        byte_count += await run_once()
         durations_ms.append((time.perf_counter() - start) * 1000)
-    durations_ms.sort()
-    median_ms, size_kib = durations_ms[repeat_count // 2], byte_count / repeat_count / 1024
-    print(f"| {name} | {median_ms:.1f} | {durations_ms[-1]:.1f} | {size_kib:,.1f} |", flush=True)
-
-
-async def time_queries(target: Target) -> None:
-    await target.collect_keys(SAMPLED_KEY_COUNT)
-    account = f"/v1/accounts/{target.keys[0]}"
-    order = (await target.fetch_json(f"{account}/orders?limit=1"))["orders"][0]
-    request_ids: list[str] = []
-    for height in range(target.height, 0, -1):
-        if len(request_ids) == SAMPLED_BLOCK_COUNT:
-            break
-        receipts = (await target.fetch_json(f"/v1/blocks/{height}/results?limit=300")).get("receipts", [])
-        request_ids += [receipt["request_id"] for receipt in receipts if receipt["request_id"]][:1]
-    expiry_ms = (await target.fetch_json("/v1/status"))["committed_time_ms"] - 1000
-    paths = [
-        "/v1/requests/{request_id}",
-        *("/v1/status", "/v1/pipeline", "/v1/genesis", "/v1/markets", "/v1/markets/0/book"),
-        *("/v1/markets/0/book?depth=10000", "{account}", "{account}/positions", "{account}/orders?limit=1000"),
-        *("{account}/orders/{client_order_id}", "/v1/orders/{order_id}", "{account}/fills"),
-        *("{account}/fills?limit=1000&proofs=true", "/v1/requests/{expired_id}"),
-        *("/v1/orders/{closed_order_id}", "{account}/orders/{unused_id}"),
-        *("/v1/markets/0/trades", "/v1/markets/300/trades", "/v1/markets/0/mark-prices"),
-        *(f"/v1/blocks/{{height}}{suffix}" for suffix in ("", "/finality", "/requests", "/results")),
-        "/v1/blocks/{height}/results?format=binary",
-    ]
-    values: dict[str, Any] = {**order, "account": account, "expired_id": f"{expiry_ms:048x}"}
-    trades = await target.fetch_json(f"/v1/markets/0/trades?limit=1&cursor={target.height // 2}")
-    values |= {"closed_order_id": trades["blocks"][0]["events"][0]["maker"]["order_id"], "unused_id": 2**64 - 1}
-    print("| Query | Median ms | Worst ms | KiB |\n|---|---|---|---|")
-    for path in paths:
-
-        async def run_query(index: int, path: str = path) -> int:
-            request_id = request_ids[index % len(request_ids)]
-            return len(
-                await target.fetch_bytes(path.format(**values, height=target.height - index, request_id=request_id))
-            )
-
-        await print_timing(f"`{path}`", run_query, 50)
+    print(f"{name}: {statistics.median(durations_ms):.0f} ms, {byte_count / repeat_count / 2**20:.1f} MiB", flush=True)
 
 
 async def time_streams(target: Target) -> None:
-    async def read_snapshot(_index: int) -> int:
+    async def read_snapshot() -> int:
         async with target.open_stream(stream={"type": "book", "market": 0}) as socket:
             return len(await socket.receive_str())
 
+    await target.collect_keys(SAMPLED_KEY_COUNT)
     await print_timing("book snapshot", read_snapshot, 20)
     streams: dict[str, dict[str, Any]] = {
         "busiest account": {"type": "account", "key": target.keys[0]},
@@ -132,7 +94,7 @@ async def time_streams(target: Target) -> None:
     block_count = await target.count_blocks(RESUME_AGE_S)
     for name, stream in streams.items():
 
-        async def resume_stream(_index: int, stream: dict[str, Any] = stream) -> int:
+        async def resume_stream(stream: dict[str, Any] = stream) -> int:
             byte_count, cursor = 0, max(1, target.height - block_count)
             async with target.open_stream(stream=stream, from_height=cursor) as socket:
                 await socket.receive_str()
@@ -142,13 +104,13 @@ async def time_streams(target: Target) -> None:
                     byte_count += len(text)
             return byte_count
 
-        await print_timing(f"resume {name} over {block_count} blocks", resume_stream, 3)
+        await print_timing(f"resume {name}", resume_stream, 1)
 
 
 def read_gateway_cpu_s(pid: int) -> float:
     """Returns the processor time of the gateway's I/O thread."""
-    statistics = [path.read_text().split() for path in Path(f"/proc/{pid}/task").glob("*/stat")]
-    tick_count = sum(int(fields[13]) + int(fields[14]) for fields in statistics if fields[1] == "(gateway)")
+    task_fields = [path.read_text().split() for path in Path(f"/proc/{pid}/task").glob("*/stat")]
+    tick_count = sum(int(fields[13]) + int(fields[14]) for fields in task_fields if fields[1] == "(gateway)")
     return tick_count / os.sysconf("SC_CLK_TCK")
 
 
@@ -214,7 +176,6 @@ async def run_measurement(arguments: argparse.Namespace) -> None:
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
         targets = [Target(session, validator["api_url"]) for validator in validators[: arguments.validators]]
         if arguments.connections is None:
-            await time_queries(targets[0])
             await time_streams(targets[0])
         elif arguments.resume:
             await resume_connections(targets[0], arguments.connections)
@@ -225,7 +186,7 @@ async def run_measurement(arguments: argparse.Namespace) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("localnet", type=Path, help="the localnet's directory")
-    parser.add_argument("--connections", type=int, help="hold this many subscribers instead of timing the queries")
+    parser.add_argument("--connections", type=int, help="hold this many subscribers instead of timing resumes")
     parser.add_argument("--validators", type=int, default=1, help="how many validators share the connections")
     parser.add_argument("--duration-s", type=float, default=30, help="how long to hold the connections")
     parser.add_argument("--resume", action="store_true", help="time the connections' catch-up from recent cursors")

@@ -108,8 +108,9 @@ def main() -> None:
     latencies_ms = sorted(1000 * latency_s for latency_s, _ in samples) + [float("inf")] * (query_count - len(samples))
     mean_kib = sum(size_bytes for _, size_bytes in samples) / max(len(samples), 1) / 1024
     print(
-        f"{len(samples)} of {query_count} proofs in {elapsed_s:.1f} s, {mean_kib:.1f} KiB each; p50/p99 ms: "
-        f"{latencies_ms[query_count // 2]:.1f} {latencies_ms[query_count * 99 // 100]:.1f}; cores: {core_counts}"
+        f"{len(samples) / elapsed_s:.0f} proofs/s of {mean_kib:.0f} KiB, p50/p99 ms "
+        f"{latencies_ms[query_count // 2]:.1f}/{latencies_ms[query_count * 99 // 100]:.1f}, "
+        f"I/O and query cores {core_counts['gateway']} {core_counts['gateway-query']}"
     )
 
 

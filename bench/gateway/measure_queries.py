@@ -41,7 +41,7 @@ class Call:
 class Query:
     path: str
     call_python: Callable[[furrow.Client, Call], Awaitable[object]]
-    command: str | None = None
+    command: str = ""
 
 
 async def read_rows(iterate: Callable[..., AsyncGenerator[Any, None]], call: Call) -> None:
@@ -53,7 +53,7 @@ async def read_rows(iterate: Callable[..., AsyncGenerator[Any, None]], call: Cal
 async def read_first_withdrawal(client: furrow.Client, _call: Call) -> None:
     async with aclosing(client.stream_withdrawals()) as updates:
         async for update in updates:
-            if update.events:
+            if isinstance(update, furrow.CommittedEvents) and update.events:
                 return
 
 
@@ -66,9 +66,7 @@ def make_history_query(route: str, method_name: str, command: str) -> Query:
 
 
 QUERIES = {
-    "account": Query(
-        "/v1/accounts/{key}", lambda client, call: client.fetch_account(bytes.fromhex(call.key)), command=None
-    ),
+    "account": Query("/v1/accounts/{key}", lambda client, call: client.fetch_account(bytes.fromhex(call.key))),
     "orders": Query(
         "/v1/accounts/{key}/orders",
         lambda client, call: client.fetch_open_orders(bytes.fromhex(call.key)),
@@ -97,11 +95,14 @@ async def create_small_account(client: furrow.Client) -> None:
     (await client.execute_actions(deposit)).raise_for_rejection()
     await client.execute_market_order(0, "buy", "0.1", key=key)
     low_price = (await client.fetch_market(0)).mark_price * 95 // 100
-    stop_loss = furrow.PlaceTriggerOrder(0, "sell", "stop_loss", low_price, 1)
-    for action in (stop_loss, furrow.CancelTriggerOrder(1), furrow.PlaceOrder(0, "buy", low_price, 1000, 2)):
+    actions: list[furrow.Action] = [
+        furrow.PlaceTriggerOrder(0, "sell", "stop_loss", low_price, 1),
+        furrow.CancelTriggerOrder(1),
+        furrow.PlaceOrder(0, "buy", low_price, 1000, 2),
+        furrow.WithdrawTo(client.collateral.to_units(100), b"destination"),
+    ]
+    for action in actions:
         (await client.execute_actions(action, key=key)).raise_for_rejection()
-    withdrawal = furrow.WithdrawTo(client.collateral.to_units(100), b"destination")
-    (await client.execute_actions(withdrawal, key=key)).raise_for_rejection()
 
 
 async def call_http(target: Target, query: Query, call: Call) -> None:
@@ -144,7 +145,7 @@ async def time_query(
         script = REPOSITORY / "clients/typescript/benchmarks/measure-queries.js"
         plan = {"name": name, "durationMs": 1000 * arguments.duration_s, "calls": list(map(asdict, calls))}
         return list(json.loads(await run_process("node", script, directory, json.dumps(plan))))
-    if (command := query.command) is None:
+    if not (command := query.command):
         return []
     return await time_calls(
         lambda call: run_process(arguments.furrow, *command.format(**asdict(call)).split(), "--localnet", directory),
@@ -171,7 +172,9 @@ async def run_measurement(arguments: argparse.Namespace) -> None:
         target = Target(session, urls[0])
         await target.collect_keys(SAMPLED_KEY_COUNT)
         large = await target.fetch_json(f"/v1/accounts/{target.keys[0]}")
-        print(f"height {target.height}; busiest: {large['open_order_count']} orders, {len(large['positions'])} positions")
+        print(
+            f"height {target.height}; busiest: {large['open_order_count']} orders, {len(large['positions'])} positions"
+        )
         first_time_ms = (await target.fetch_json("/v1/blocks/1/finality?or_next=true"))["certificate"]["data"][
             "committed_header"
         ]["time_ms"]

@@ -1,6 +1,10 @@
 // Follows books 0 and 1 on many connections to one node, and prints how long after the commit their changes arrive.
-// One connection to another node gives the time of each commit. See docs/performance-api.md.
+// One connection to another node gives the time of each commit. With the first node's process id, it then pauses that
+// node, and prints how long the streams take to become current. See docs/performance-api.md.
 #include <algorithm>
+#include <boost/asio/packaged_task.hpp>
+#include <boost/asio/post.hpp>
+#include <csignal>
 #include <deque>
 #include <map>
 #include <thread>
@@ -15,6 +19,10 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxHandshakeCount = 32;  // Of each thread.
 constexpr std::chrono::seconds kMeasuredDuration = 10s;
+constexpr std::chrono::seconds kPauseDuration = 4s;
+constexpr std::chrono::seconds kRecoveryTimeout = 20s;
+// A stream whose latest block is younger is current.
+constexpr UnixTimeMs kMaxCurrentAgeMs = 500;
 
 struct Arrival {
   Height from_height;
@@ -28,7 +36,8 @@ struct FramePrefix {
   Stream stream;
   Height from_height;
   Height height;
-  FURROW_RECORD(FramePrefix, frame_index, stream, from_height, height)
+  UnixTimeMs time_ms = 0;
+  FURROW_RECORD(FramePrefix, frame_index, stream, from_height, height, time_ms)
 };
 
 class SubscriberThread {
@@ -40,21 +49,37 @@ class SubscriberThread {
         }} {}
 
   [[nodiscard]] bool is_subscribed() const { return subscription_count_ == 2 * connection_count_; }
-  void start_recording() { is_recording_ = true; }
-  const std::vector<Arrival>& stop_recording() {
-    context_.stop();
-    thread_.join();
-    return arrivals_;
+  SubscriberThread(const SubscriberThread&) = delete;
+  SubscriberThread& operator=(const SubscriberThread&) = delete;
+  ~SubscriberThread() { context_.stop(); }
+
+  void start_recording() {
+    call_on_thread([this] { arrivals_.emplace(); });
+  }
+  std::vector<Arrival> stop_recording() {
+    return call_on_thread([this] { return *std::exchange(arrivals_, {}); });
+  }
+  [[nodiscard]] std::size_t count_late_streams(UnixTimeMs min_time_ms) {
+    return call_on_thread([=, this] {
+      return std::ranges::count_if(block_times_ms_, [=](UnixTimeMs time_ms) { return time_ms < min_time_ms; });
+    });
   }
 
  private:
+  template <typename Function>
+  std::invoke_result_t<Function> call_on_thread(Function function) {
+    return boost::asio::post(context_, std::packaged_task<std::invoke_result_t<Function>()>{function}).get();
+  }
+
   void open_connection() {
     client::ConnectionHandlers handlers{.on_message_sent = [](ByteView) {}, .on_pong = [] {}};
     handlers.on_open = [this, index = connections_.size()] {
       connections_[index]->subscribe_to_stream(BookStream{{0}});
       connections_[index]->subscribe_to_stream(BookStream{{1}});
     };
-    handlers.on_message_received = [this](ByteView message) { handle_message(message); };
+    handlers.on_message_received = [this, index = connections_.size()](ByteView message) {
+      handle_message(index, message);
+    };
     handlers.on_close = [](const Error& cause) {
       fmt::print(stderr, "a connection closed: {}\n", cause.message);
       std::quick_exit(1);
@@ -62,34 +87,30 @@ class SubscriberThread {
     connections_.push_back(client::open_connection(context_, endpoint_, 60s, std::move(handlers)));
   }
 
-  void handle_message(ByteView message) {
+  void handle_message(std::size_t connection_index, ByteView message) {
     static const std::size_t subscribed_index = ServerFrame{SubscribedFrame{}}.index();
     static const std::size_t stream_index = ServerFrame{StreamFrame{}}.index();
     if (message[0] == subscribed_index && ++subscription_count_ % 2 == 0 && connections_.size() < connection_count_)
       open_connection();
-    if (message[0] != stream_index || !is_recording_) return;
+    if (message[0] != stream_index) return;
     Reader reader{message};
     FramePrefix prefix;
     read_value(reader, prefix);
-    arrivals_.push_back({prefix.from_height, prefix.height, read_monotonic_time()});
+    block_times_ms_[(2 * connection_index) + std::get<BookStream>(prefix.stream).market.value] = prefix.time_ms;
+    if (arrivals_) arrivals_->push_back({prefix.from_height, prefix.height, read_monotonic_time()});
   }
 
   client::Endpoint endpoint_;
   std::size_t connection_count_;
   boost::asio::io_context context_{1};
   std::vector<std::shared_ptr<client::Connection>> connections_;
-  std::vector<Arrival> arrivals_;
+  std::optional<std::vector<Arrival>> arrivals_;                                             // Present while recording.
+  std::vector<UnixTimeMs> block_times_ms_ = std::vector<UnixTimeMs>(2 * connection_count_);  // Of each stream.
   std::atomic<std::size_t> subscription_count_ = 0;
-  std::atomic<bool> is_recording_ = false;
   std::jthread thread_;
 };
 
-void measure_delays(const client::Endpoint& node, const client::Endpoint& reference_node, std::size_t connection_count,
-                    std::size_t thread_count) {
-  SubscriberThread reference{reference_node, 1};
-  std::deque<SubscriberThread> threads;
-  while (threads.size() < thread_count) threads.emplace_back(node, connection_count / thread_count);
-  while (!std::ranges::all_of(threads, &SubscriberThread::is_subscribed)) std::this_thread::sleep_for(100ms);
+void measure_delays(std::deque<SubscriberThread>& threads, SubscriberThread& reference, std::size_t stream_count) {
   std::ranges::for_each(threads, &SubscriberThread::start_recording);
   std::this_thread::sleep_for(2s);
   reference.start_recording();
@@ -110,23 +131,58 @@ void measure_delays(const client::Endpoint& node, const client::Endpoint& refere
       }
     }
   }
-  fmt::print("{} frames/s, {} deliveries of ", frame_count / kMeasuredDuration.count(), delays_ms.size());
-  delays_ms.resize(2 * (connection_count / thread_count) * thread_count * commit_times.size(),
-                   std::numeric_limits<float>::infinity());
-  std::ranges::sort(delays_ms);
-  fmt::print("{} commits; delay p50 {:.1f} ms, p99 {:.1f} ms, maximum {:.1f} ms\n", commit_times.size(),
-             delays_ms.at(delays_ms.size() / 2), delays_ms.at(delays_ms.size() * 99 / 100), delays_ms.back());
+  delays_ms.resize(stream_count * commit_times.size(), std::numeric_limits<float>::infinity());
+  const auto select_percentile = [&](std::size_t percent) {
+    const auto element = delays_ms.begin() + static_cast<std::ptrdiff_t>(delays_ms.size() * percent / 100);
+    std::ranges::nth_element(delays_ms, element);
+    return *element;
+  };
+  fmt::print("{} streams: {} frames/s, delay p50/p99 ms {:.0f}/{:.0f}\n", stream_count,
+             frame_count / kMeasuredDuration.count(), select_percentile(50), select_percentile(99));
+}
+
+void measure_recovery(std::deque<SubscriberThread>& threads, pid_t node_pid) {
+  if (kill(node_pid, SIGSTOP) != 0) throw std::system_error{errno, std::generic_category(), "cannot pause NODE_PID"};
+  std::this_thread::sleep_for(kPauseDuration);
+  kill(node_pid, SIGCONT);
+  const MonotonicTime resume_time = read_monotonic_time();
+  std::size_t late_count = 1;
+  while (late_count != 0 && read_monotonic_time() < resume_time + kRecoveryTimeout) {
+    std::this_thread::sleep_for(100ms);
+    const UnixTimeMs min_time_ms = read_clocks().unix_ms - kMaxCurrentAgeMs;
+    late_count = 0;
+    for (SubscriberThread& thread : threads) late_count += thread.count_late_streams(min_time_ms);
+  }
+  fmt::print("{:.1f} s after a pause of {} s, {} streams are late\n",
+             std::chrono::duration<double>{read_monotonic_time() - resume_time}.count(), kPauseDuration.count(),
+             late_count);
+}
+
+client::Endpoint parse_url(const char* url) {
+  const auto endpoint = client::parse_endpoint(url);
+  if (!endpoint) throw std::invalid_argument{endpoint.error().message};
+  return *endpoint;
+}
+
+void run_measurements(std::span<char*> arguments) {
+  if (arguments.size() != 4 && arguments.size() != 5)
+    throw std::invalid_argument{"expected NODE_URL REFERENCE_URL CONNECTION_COUNT THREAD_COUNT [NODE_PID]"};
+  const std::size_t thread_count = std::max(1UL, std::stoul(arguments[3]));
+  const std::size_t connections_per_thread = std::stoul(arguments[2]) / thread_count;
+  SubscriberThread reference{parse_url(arguments[1]), 1};
+  std::deque<SubscriberThread> threads;
+  while (threads.size() < thread_count) threads.emplace_back(parse_url(arguments[0]), connections_per_thread);
+  while (!std::ranges::all_of(threads, &SubscriberThread::is_subscribed)) std::this_thread::sleep_for(100ms);
+  measure_delays(threads, reference, 2 * connections_per_thread * thread_count);
+  std::fflush(stdout);
+  if (arguments.size() == 5) measure_recovery(threads, std::stoi(arguments[4]));
 }
 
 }  // namespace
 }  // namespace furrow
 
 int main(int argument_count, char** arguments) try {
-  if (argument_count != 5) throw std::invalid_argument{"expected NODE_URL REFERENCE_URL CONNECTION_COUNT THREAD_COUNT"};
-  const auto node = furrow::client::parse_endpoint(arguments[1]);
-  const auto reference_node = furrow::client::parse_endpoint(arguments[2]);
-  if (!node || !reference_node) throw std::invalid_argument{(node ? reference_node : node).error().message};
-  furrow::measure_delays(*node, *reference_node, std::stoul(arguments[3]), std::max(1UL, std::stoul(arguments[4])));
+  furrow::run_measurements({arguments + 1, arguments + argument_count});
 } catch (const std::exception& error) {
   std::fprintf(stderr, "measure_subscribers: %s\n", error.what());
   return 2;

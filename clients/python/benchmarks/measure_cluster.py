@@ -2,6 +2,7 @@
 
 interfaces  The latency of the Python client, JSON over WebSocket and JSON over HTTP, beside a bare binary WebSocket.
 maker       The latency and the order of a maker's requests. Pause or kill its first endpoint meanwhile.
+queries     The latency of verified queries of an account, its open orders and a market.
 books       Whether one process keeps up with the books of all markets.
 """
 
