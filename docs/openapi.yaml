@@ -2177,7 +2177,7 @@ components:
       required: [height, id, owner, collateral, equity, initial_margin, maintenance_margin, order_margin,
         open_order_count, cancel_all_deadline_ms, last_sequence, last_fill_height, positions, trade_keys,
         remaining_allowance, allowance_capacity, allowance_per_minute, withdrawable_amount, trade_key_loss_limit_ppm,
-        trade_key_loss_budget, trigger_orders]
+        trade_key_loss_budget, trigger_orders, subaccounts]
       properties:
         height: {$ref: '#/components/schemas/u64'}
         id: {$ref: '#/components/schemas/u32'}
@@ -2200,6 +2200,7 @@ components:
         trade_key_loss_limit_ppm: {$ref: '#/components/schemas/u32'}
         trade_key_loss_budget: {$ref: '#/components/schemas/i64'}
         trigger_orders: {type: array, items: {$ref: '#/components/schemas/TriggerOrderInfo'}}
+        subaccounts: {type: array, items: {$ref: '#/components/schemas/u16'}}
         is_verified: {const: false}
     PositionList:
       type: object

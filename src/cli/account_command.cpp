@@ -29,6 +29,15 @@ void print_balances(const ExchangeFormat& format, const exchange::AccountInfo& a
   for (const PublicKey& trade_key : account.trade_keys) fmt::print("  trade key {}\n", trade_key);
 }
 
+void print_subaccounts(const exchange::ExchangeConfig& config, const exchange::AccountInfo& account) {
+  for (const exchange::SubaccountIndex index : account.subaccounts) {
+    const int market_index = index - exchange::kFirstIsolatedSubaccount;
+    const bool is_isolated = market_index >= 0 && market_index < std::ssize(config.markets);
+    fmt::print("  subaccount {}: {}{}\n", index, exchange::derive_subaccount_key(account.owner, index),
+               is_isolated ? fmt::format(" (isolated margin in {})", config.markets[market_index].symbol) : "");
+  }
+}
+
 void print_positions(const ExchangeFormat& format, const std::vector<exchange::PositionInfo>& positions) {
   fmt::print("\npositions: {}\n", positions.size());
   std::vector<Row> rows{{"market", "size", "entry notional", "unrealized profit", "funding owed", "liquidation price"}};
@@ -60,6 +69,10 @@ void show_account(const AccountArguments& arguments) {
   const PublicKey key = read_account_key(arguments.account);
   const client::VerifiedAnswer answer = *query_or_fail(cluster, arguments.query, exchange::AccountQuery{key, true});
   const auto& [account, orders] = std::get<exchange::AccountAnswer>(answer.answer);
+  if (!account && arguments.account.subaccount) {
+    fail_command(ExitCode::failure, make_error("subaccount {} does not exist at height {}; {}",
+                                               *arguments.account.subaccount, answer.header.height, kSubaccountHint));
+  }
   if (!account) {
     fail_command(ExitCode::failure,
                  make_error("key {} has no account at height {}; deposit collateral, or add --owner for a trade key",
@@ -73,6 +86,7 @@ void show_account(const AccountArguments& arguments) {
   fmt::print("account {} of {}\n{}\n", account->id, account->owner, describe_source(answer));
   const ExchangeFormat format{cluster};
   print_balances(format, *account);
+  print_subaccounts(cluster.get_config(), *account);
   print_positions(format, account->positions);
   print_orders(format, orders);
   if (!account->trigger_orders.empty()) fmt::print("\ntrigger orders: {}\n", account->trigger_orders.size());

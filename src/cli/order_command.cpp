@@ -36,6 +36,10 @@ struct OrderArguments {
   std::optional<std::string> destination;
   std::optional<std::string> destination_text;
   std::string recipient;
+  std::optional<exchange::SubaccountIndex> recipient_subaccount;
+  bool is_recipient_parent = false;
+  std::optional<std::string> isolated_margin;
+  bool is_isolated = false;
   bool creates_account = false;
   std::string trade_key;
   std::uint32_t loss_limit_ppm = 0;
@@ -55,7 +59,7 @@ T parse_option(std::string_view name, const std::string& text) {
 std::vector<exchange::Event> submit_for_account(load::Cluster& cluster, const OrderArguments& arguments,
                                                 const exchange::Action& action) {
   const crypto::Ed25519Signer signer = read_signer(arguments.account);
-  std::optional<PublicKey> owner = parse_owner(arguments.account);
+  std::optional<PublicKey> owner = read_account_key(arguments.account);
   if (owner == signer.get_public_key()) owner.reset();
   return submit_and_display(cluster, signer, {action}, arguments.request, owner);
 }
@@ -137,14 +141,51 @@ void execute_market_order(load::Cluster& cluster, const OrderArguments& argument
   }
 }
 
+exchange::Amount parse_amount(const load::Cluster& cluster, std::string_view name, const std::string& text) {
+  const std::uint8_t decimals = cluster.get_config().collateral_decimals;
+  return static_cast<exchange::Amount>(
+      unwrap_option(name, client::parse_decimal(text, decimals, exchange::kMaxNetDeposits)));
+}
+
+OrderArguments select_isolated_subaccount(OrderArguments arguments, exchange::MarketId market) {
+  arguments.account.subaccount = exchange::kFirstIsolatedSubaccount + market.value;
+  return arguments;
+}
+
+// Transfers the subaccount's withdrawable amount to its parent, unless it has a position.
+void return_isolated_margin(load::Cluster& cluster, const OrderArguments& arguments) {
+  const exchange::AccountQuery query{read_account_key(arguments.account)};
+  const auto account = std::get<exchange::AccountAnswer>(query_or_fail(cluster, {}, query).value().answer).account;
+  if (!account || !account->positions.empty() || account->withdrawable_amount == 0) return;
+  submit_for_account(
+      cluster, arguments,
+      exchange::TransferToExistingAccount{read_parent_key(arguments.account), account->withdrawable_amount});
+}
+
+void open_isolated_position(load::Cluster& cluster, const OrderArguments& parent_arguments,
+                            const exchange::PlaceOrder& order, exchange::Amount margin) {
+  const OrderArguments arguments = select_isolated_subaccount(parent_arguments, order.market);
+  std::ignore = parse_slippage(arguments);  // An invalid option must precede the transfer.
+  std::ignore = attach_exits(cluster, arguments, order);
+  submit_for_account(cluster, parent_arguments, exchange::Transfer{read_account_key(arguments.account), margin});
+  try {
+    execute_market_order(cluster, arguments, order);
+  } catch (const CLI::RuntimeError&) {
+    return_isolated_margin(cluster, arguments);
+    throw;
+  }
+}
+
 void place_market_order(const OrderArguments& arguments) {
   load::Cluster cluster = read_running_cluster(arguments.cluster);
   const exchange::MarketId market = unwrap_option("--market", cluster.find_market(arguments.market));
-  execute_market_order(cluster, arguments,
-                       {.market = market,
-                        .side = parse_option<exchange::Side>("--side", arguments.side),
-                        .quantity = parse_quantity(cluster.get_config().markets[market.value], arguments),
-                        .is_reduce_only = arguments.is_reduce_only});
+  const exchange::PlaceOrder order{.market = market,
+                                   .side = parse_option<exchange::Side>("--side", arguments.side),
+                                   .quantity = parse_quantity(cluster.get_config().markets[market.value], arguments),
+                                   .is_reduce_only = arguments.is_reduce_only};
+  if (!arguments.isolated_margin) return execute_market_order(cluster, arguments, order);
+  open_isolated_position(cluster, arguments, order,
+                         parse_amount(cluster, "--isolated-margin", *arguments.isolated_margin));
 }
 
 // Returns the account's proven position, and the height of that proof.
@@ -153,7 +194,11 @@ std::pair<exchange::SignedQuantity, Height> query_position(const load::Cluster& 
   const PublicKey key = read_account_key(arguments.account);
   const client::VerifiedAnswer answer = query_or_fail(cluster, {}, exchange::AccountQuery{key}).value();
   const std::optional<exchange::AccountInfo>& account = std::get<exchange::AccountAnswer>(answer.answer).account;
-  if (!account) fail_command(ExitCode::failure, make_error("key {} has no account; add --owner for a trade key", key));
+  if (!account) {
+    fail_command(ExitCode::failure,
+                 make_error("key {} has no account; {}", key,
+                            arguments.account.subaccount ? kSubaccountHint : "add --owner for a trade key"));
+  }
   const auto position = std::ranges::find(account->positions, market, &exchange::PositionInfo::market);
   return {position == account->positions.end() ? 0 : position->size, answer.header.height};
 }
@@ -181,9 +226,7 @@ void place_trigger_order(const OrderArguments& arguments) {
   submit_for_account(cluster, arguments, order);
 }
 
-void close_position(const OrderArguments& arguments) {
-  load::Cluster cluster = read_running_cluster(arguments.cluster);
-  const exchange::MarketId market = unwrap_option("--market", cluster.find_market(arguments.market));
+void close_market_position(load::Cluster& cluster, const OrderArguments& arguments, exchange::MarketId market) {
   const auto [size, height] = query_position(cluster, arguments, market);
   if (size == 0)
     return print_diagnostic(fmt::format("the account has no position in market {} at height {}", market, height));
@@ -193,6 +236,15 @@ void close_position(const OrderArguments& arguments) {
                         .side = size > 0 ? exchange::Side::sell : exchange::Side::buy,
                         .quantity = std::min(quantity, exchange::kMaxOrderQuantity),
                         .is_reduce_only = true});
+}
+
+void close_position(const OrderArguments& arguments) {
+  load::Cluster cluster = read_running_cluster(arguments.cluster);
+  const exchange::MarketId market = unwrap_option("--market", cluster.find_market(arguments.market));
+  if (!arguments.is_isolated) return close_market_position(cluster, arguments, market);
+  const OrderArguments isolated_arguments = select_isolated_subaccount(arguments, market);
+  close_market_position(cluster, isolated_arguments, market);
+  return_isolated_margin(cluster, isolated_arguments);
 }
 
 // One action cancels a limited number of orders, so it is repeated while that number falls.
@@ -237,9 +289,7 @@ void set_loss_limit(const OrderArguments& arguments) {
 }
 
 exchange::Amount parse_amount(const load::Cluster& cluster, const OrderArguments& arguments) {
-  const std::uint8_t decimals = cluster.get_config().collateral_decimals;
-  return static_cast<exchange::Amount>(
-      unwrap_option("--amount", client::parse_decimal(arguments.amount, decimals, exchange::kMaxNetDeposits)));
+  return parse_amount(cluster, "--amount", arguments.amount);
 }
 
 void fund_insurance(const OrderArguments& arguments) {
@@ -272,12 +322,18 @@ void withdraw_collateral(const OrderArguments& arguments) {
   submit_for_account(cluster, arguments, action);
 }
 
+PublicKey parse_recipient(const OrderArguments& arguments) {
+  if (arguments.recipient_subaccount)
+    return exchange::derive_subaccount_key(read_parent_key(arguments.account), *arguments.recipient_subaccount);
+  return arguments.is_recipient_parent ? read_parent_key(arguments.account)
+                                       : parse_public_key("--recipient", arguments.recipient);
+}
+
 void transfer_collateral(const OrderArguments& arguments) {
   load::Cluster cluster = read_running_cluster(arguments.cluster);
-  const exchange::Transfer transfer{parse_public_key("--recipient", arguments.recipient),
-                                    parse_amount(cluster, arguments)};
+  const exchange::Transfer transfer{parse_recipient(arguments), parse_amount(cluster, arguments)};
   exchange::Action action = exchange::TransferToExistingAccount{transfer.recipient, transfer.amount};
-  if (arguments.creates_account) action = transfer;
+  if (arguments.creates_account || arguments.recipient_subaccount) action = transfer;
   submit_for_account(cluster, arguments, action);
 }
 
@@ -325,14 +381,21 @@ void add_trading_actions(CLI::App& order, const std::shared_ptr<OrderArguments>&
   market.add_option("--side", arguments->side, "buy or sell")->required();
   market.add_option("--quantity", arguments->quantity, "A decimal quantity, such as 0.25")->required();
   market.add_flag("--reduce-only", arguments->is_reduce_only, "Never increase the position");
-  for (CLI::App* command :
-       {&market, &add_action(order, "close", "Close a position with a market order", arguments, close_position)}) {
+  CLI::App& close = add_action(order, "close", "Close a position with a market order", arguments, close_position);
+  for (CLI::App* command : {&market, &close}) {
     add_account_options(*command, arguments->account, true);
     command->add_option("--market", arguments->market, "A market's symbol or index")->required();
     command->add_option("--max-slippage", arguments->max_slippage,
                         "The worst fill price's distance from the mark price, as a fraction of that");
     command->add_option("--id", arguments->client_order_id, "The client order id; random by default");
   }
+
+  market
+      .add_option("--isolated-margin", arguments->isolated_margin,
+                  "Transfer this decimal amount to the market's isolated subaccount, and trade there")
+      ->excludes("--reduce-only", "--owner", "--subaccount");
+  close.add_flag("--isolated", arguments->is_isolated, "Close the isolated position, and take its margin back")
+      ->excludes("--owner", "--subaccount");
 
   place.add_option("--max-slippage", arguments->max_slippage, "That of --stop-loss and --take-profit, as a fraction");
   for (CLI::App* entry : {&place, &market}) {
@@ -387,7 +450,11 @@ void add_collateral_actions(CLI::App& order, const std::shared_ptr<OrderArgument
 
   CLI::App& transfer =
       add_action(order, "transfer", "Move collateral to another account", arguments, transfer_collateral);
-  transfer.add_option("--recipient", arguments->recipient, "The other owner's public key in hexadecimal")->required();
+  CLI::App& target = *transfer.add_option_group("Recipient")->require_option(1);
+  target.add_option("--recipient", arguments->recipient, "The other owner's public key in hexadecimal");
+  add_subaccount_option(target, "--to-subaccount", arguments->recipient_subaccount,
+                        "The owner's subaccount with this index, which the parent's first transfer creates");
+  target.add_flag("--to-parent", arguments->is_recipient_parent, "The parent of --subaccount");
   transfer.add_flag("--create-account", arguments->creates_account,
                     "Create the recipient's account if it has none; a mistyped key can then lose the amount");
   CLI::App& withdraw = add_action(order, "withdraw", "Withdraw collateral", arguments, withdraw_collateral);
@@ -397,7 +464,7 @@ void add_collateral_actions(CLI::App& order, const std::shared_ptr<OrderArgument
   for (CLI::App* command : {&transfer, &withdraw,
                             &add_action(order, "fund-insurance", "Give collateral to the insurance fund, irrevocably",
                                         arguments, fund_insurance)}) {
-    command->add_option("--key", arguments->account.key_file, "The key file of the account's owner")->required();
+    add_owner_options(*command, arguments->account);
     command->add_option("--amount", arguments->amount, "A decimal amount of collateral")->required();
   }
 }
@@ -418,12 +485,12 @@ void add_order_command(CLI::App& app) {
                     change_trade_key<exchange::AddTradeKey>),
         &add_action(order, "revoke-trade-key", "End a trade key's access", arguments,
                     change_trade_key<exchange::RevokeTradeKey>)}) {
-    command->add_option("--key", arguments->account.key_file, "The key file of the account's owner")->required();
+    add_owner_options(*command, arguments->account);
     command->add_option("--trade-key", arguments->trade_key, "The trade key's public key in hexadecimal")->required();
   }
   CLI::App& loss_limit = add_action(order, "set-loss-limit", "Set the trade keys' loss limit, and refill their budget",
                                     arguments, set_loss_limit);
-  loss_limit.add_option("--key", arguments->account.key_file, "The key file of the account's owner")->required();
+  add_owner_options(loss_limit, arguments->account);
   loss_limit.add_option("--ppm", arguments->loss_limit_ppm, "Millionths of the equity per day; 1000000 for no limit")
       ->required()
       ->check(CLI::Range(0U, exchange::kNoLossLimitPpm));

@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 
+#include "cli/account_options.h"
 #include "cli/exchange_format.h"
 #include "cli/interruption_notice.h"
 #include "client/blocking_client.h"
@@ -175,9 +176,12 @@ class RequestDisplay {
 using RefusingEndpoints = std::map<ErrorCode, client::Endpoint>;  // The latest one for each code.
 
 // Appends the user's likely mistake to `error`, which gives the request's id and outcome.
-Error explain_failure(const Chain& chain, const RefusingEndpoints& refusals, Error error) {
+Error explain_failure(const Chain& chain, const RefusingEndpoints& refusals, const std::optional<PublicKey>& owner,
+                      Error error) {
   if (refusals.contains(ErrorCode::unknown_account)) {
-    error.message += "; deposit collateral first, or for a trade key run `order add-trade-key` and pass --owner";
+    error.message +=
+        fmt::format("; {}, or for a trade key run `order add-trade-key` and pass --owner",
+                    owner && exchange::is_subaccount_key(*owner) ? kSubaccountHint : "deposit collateral first");
   }
   if (const auto refusal = refusals.find(ErrorCode::invalid_signature); refusal != refusals.end()) {
     const auto mismatch = client::find_chain_mismatch(chain, refusal->second);
@@ -306,7 +310,7 @@ std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const cr
     fail_command(has_wrong_answer ? ExitCode::verification_failure
                  : was_sent       ? ExitCode::request_rejected
                                   : ExitCode::resource_unavailable,
-                 explain_failure(cluster.get_chain(), refusals, result.error()));
+                 explain_failure(cluster.get_chain(), refusals, owner, result.error()));
   }
   fail_on_rejection(events);
   return events;

@@ -9,9 +9,15 @@ Amount get_table_entry_fee(const BlockContext& block, std::uint64_t entry_count)
   return 4 * entry_count >= block.limits.max_accounts ? block.state.amounts.entry_fee : 0;
 }
 
-Rejection check_new_account(const BlockContext& block, const PublicKey& owner_key) {
+bool is_creatable_subaccount(const PublicKey& sender_key, const PublicKey& key) {
+  return is_parent_key(sender_key, key) && get_subaccount_index(key) < kMaxSubaccountCount;
+}
+
+// Only the parent's transfer creates a subaccount, so nobody else can enlarge its state proof.
+Rejection check_new_account(const BlockContext& block, const PublicKey& owner_key, bool is_from_parent = false) {
   if (block.state.accounts.get_count(kNewestLayer) >= block.limits.max_accounts) return RejectReason::account_limit;
-  if (!crypto::can_sign_requests(owner_key)) return RejectReason::invalid_recipient;
+  if (!is_from_parent && (is_subaccount_key(owner_key) || !crypto::can_sign_requests(owner_key)))
+    return RejectReason::invalid_recipient;
   return std::nullopt;
 }
 
@@ -73,16 +79,12 @@ Rejection credit_deposit(BlockContext& block, ActionIndex index, const Deposit& 
   return std::nullopt;
 }
 
-// `destination` is nothing for the owner key.
-Rejection withdraw_collateral(BlockContext& block, const ActionContext& context, Amount amount,
-                              std::optional<ByteView> destination) {
+Rejection withdraw_collateral(BlockContext& block, const ActionContext& context, Amount amount, ByteView destination) {
   const AccountHandle account = context.account;
   WithdrawalRecorded record{.owner = block.state.accounts.get_owner_key(kNewestLayer, account.id),
                             .amount = amount,
                             .account_id = account.id};
-  if (!record.destination.try_assign(destination.value_or(record.owner.get_view())) ||
-      record.destination.get_view().empty())
-    return RejectReason::invalid_destination;
+  if (!record.destination.try_assign(destination) || destination.empty()) return RejectReason::invalid_destination;
   if (const Rejection rejection = check_debit(block, account, amount)) return rejection;
   debit_account(block, account, amount);
   block.globals.net_deposits -= amount;
@@ -97,7 +99,8 @@ Rejection withdraw_collateral(BlockContext& block, const ActionContext& context,
 }  // namespace
 
 Rejection execute_action(BlockContext& block, const ActionContext& context, const Withdraw& action) {
-  return withdraw_collateral(block, context, action.amount, std::nullopt);
+  // No bridge could pay the key of a subaccount.
+  return withdraw_collateral(block, context, action.amount, context.signer->get_view());
 }
 
 Rejection execute_action(BlockContext& block, const ActionContext& context, const WithdrawTo& action) {
@@ -110,12 +113,22 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
   if (recipient_id == account.id) return RejectReason::self_transfer;
   const Amount fee = recipient_id ? 0 : block.state.amounts.entry_fee;
   if (const Rejection rejection = check_debit(block, account, action.amount, fee)) return rejection;
-  if (const Rejection rejection = recipient_id ? Rejection{} : check_new_account(block, action.recipient))
+  const bool is_from_parent =
+      is_creatable_subaccount(block.state.accounts.get_owner_key(kNewestLayer, account.id), action.recipient);
+  if (const Rejection rejection =
+          recipient_id ? Rejection{} : check_new_account(block, action.recipient, is_from_parent))
     return rejection;
   pay_entry_fee(block, account, fee);
   debit_account(block, account, action.amount);
   const AccountHandle recipient =
       credit_account(block, action.recipient, recipient_id, action.amount, CreditKind::transfer);
+  if (is_from_parent) {
+    // Earlier rules let anyone create an account with such a key, so an existing one may be unlisted.
+    block.state.accounts.link_subaccount(account.id, recipient.id);
+    // An emptied subaccount has lost its allowance, and its next order could not wait for a refill.
+    block.compute_allowance(*account.record)
+        .share_actions(*account.record, block.compute_allowance(*recipient.record), *recipient.record);
+  }
   block.events.emplace_back(
       Transferred{context.index, account.allocate_stamp(), recipient.allocate_stamp(), action.amount});
   return std::nullopt;

@@ -4,6 +4,7 @@
 #include "exchange/loss_budget.h"
 #include "exchange/portfolios.h"
 #include "exchange/trigger_order.h"
+#include "exchange_api/subaccounts.h"
 
 namespace furrow::exchange {
 namespace {
@@ -71,6 +72,8 @@ AccountInfo make_account_info(const ExchangeConfig& config, AccountRecords recor
   for (const ValuedPosition& valued : records.positions)
     info.positions.push_back(make_position_info(config, valued, risk));
   std::ranges::transform(records.trigger_orders, std::back_inserter(info.trigger_orders), describe_trigger_order);
+  std::ranges::transform(records.subaccount_keys, std::back_inserter(info.subaccounts), get_subaccount_index);
+  std::ranges::sort(info.subaccounts);
   return info;
 }
 

@@ -21,6 +21,7 @@ struct AccountRecords {
   std::vector<PublicKey> trade_keys;         // Ascending.
   std::vector<ValuedPosition> positions;     // By market.
   std::vector<TriggerOrder> trigger_orders;  // By client order id.
+  std::vector<PublicKey> subaccount_keys;
 };
 
 // `time_ms` is the block time.

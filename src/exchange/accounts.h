@@ -34,6 +34,7 @@ class Accounts {
   }
   [[nodiscard]] AccountHandle mutate_account(AccountId id) { return {id, &accounts_.mutate(id.value)}; }
   [[nodiscard]] AccountId add_account(const PublicKey& owner);
+  void link_subaccount(AccountId parent, AccountId id) { owner_keys_.link_subaccount(parent.value + 1, id.value + 1); }
 
   template <typename Source>
   [[nodiscard]] PublicKey get_owner_key(const Source& source, AccountId id) const {

@@ -42,6 +42,15 @@ void Allowance::apply_credit(const ResourceAmounts& amounts, Account& account,
   store_points(account, old_points + (deposit == 0 ? 0 : compute_savings(compute_earnings(amounts, deposit))));
 }
 
+void Allowance::share_actions(Account& account, const Allowance& recipient_allowance, Account& recipient) const {
+  const std::int64_t count =
+      std::min<std::int64_t>((kInitialPoints / kPointsPerAction) - recipient_allowance.count_available_actions(),
+                             count_available_actions() / 2);
+  if (count <= 0) return;
+  charge_actions(account, static_cast<std::size_t>(count));
+  recipient_allowance.store_points(recipient, recipient_allowance.points_ + (count * kPointsPerAction));
+}
+
 std::uint32_t Allowance::compute_wait_ms(std::size_t action_count, Access access) const {
   if (can_pay(action_count, access)) return 0;
   const auto convert_to_points = [](std::size_t count) { return static_cast<std::int64_t>(count) * kPointsPerAction; };

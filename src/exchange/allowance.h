@@ -57,6 +57,8 @@ class Allowance {
     store_points(account, points_ - (static_cast<std::int64_t>(bucket_count) * kPointsPerAction));
     account.overdraft_points += (action_count - bucket_count) * kPointsPerAction;
   }
+  // Moves up to half of the available actions of `account` to `recipient`, until that has those of a new account.
+  void share_actions(Account& account, const Allowance& recipient_allowance, Account& recipient) const;
   // Gives a credited account the points that it had before, or those of a new account, plus what `deposit` would have
   // saved up.
   void apply_credit(const ResourceAmounts& amounts, Account& account, const std::optional<Allowance>& old_allowance,

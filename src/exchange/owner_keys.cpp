@@ -26,6 +26,12 @@ Slot OwnerKeys::add_key(const PublicKey& key) {
   return slot;
 }
 
+void OwnerKeys::link_subaccount(Slot parent_slot, Slot slot) {
+  if (get(slot).next_subaccount_slot != kNoSlot) return;
+  const Slot next_slot = std::exchange(mutate(parent_slot).next_subaccount_slot, slot);
+  mutate(slot).next_subaccount_slot = next_slot == kNoSlot ? parent_slot : next_slot;
+}
+
 void OwnerKeys::rebuild_index() {
   // load_entries() enumerates twice, which would double the hashing.
   std::vector<TreeEntry> entries;

@@ -2,11 +2,27 @@
 
 #include "crypto/sha256.h"
 #include "exchange/forest.h"
+#include "exchange_api/subaccounts.h"
 
 namespace furrow::exchange {
 
 // The sort key of the list of OwnerKey records. Unlike a key's own bytes, nobody can choose its prefix.
 [[nodiscard]] inline Hash compute_key_digest(const PublicKey& key) { return crypto::compute_sha256(key.get_view()); }
+
+// Calls visit(slot, record) for each subaccount of the key in `slot`. Returns false if read_record(slot) returns
+// nothing for one of the records, or if they form no valid list.
+template <typename Reader, typename Visitor>
+bool try_visit_subaccounts(Slot slot, const Reader& read_record, const Visitor& visit) {
+  std::optional<OwnerKey> record = read_record(slot);
+  if (record && (record->next_subaccount_slot == kNoSlot || is_subaccount_key(record->key))) return true;
+  for (std::size_t count = 0; record && count <= kMaxSubaccountCount; ++count) {
+    const Slot next_slot = record->next_subaccount_slot;
+    if (next_slot == slot) return true;
+    record = read_record(next_slot);
+    if (record) visit(next_slot, *record);
+  }
+  return false;
+}
 
 // The hashed list of owner keys, and a derived index that finds a position in it.
 class OwnerKeys : public HashedPool<OwnerKey> {
@@ -16,6 +32,13 @@ class OwnerKeys : public HashedPool<OwnerKey> {
 
   // `key` is not in the list.
   [[nodiscard]] Slot add_key(const PublicKey& key);
+
+  // Has no effect if the subaccount is listed already.
+  void link_subaccount(Slot parent_slot, Slot slot);
+  template <typename Source, typename Visitor>
+  void visit_subaccounts(const Source& source, Slot slot, const Visitor& visit) const {
+    try_visit_subaccounts(slot, [&](Slot other) { return std::optional{source.get(*this, other)}; }, visit);
+  }
 
   // Returns the slot with the highest digest below `digest`, or slot 0.
   template <typename Source>

@@ -71,6 +71,9 @@ class PageSelector {
 
   void add_account(AccountId id) {
     pages_.push_back(kOwnerKeyTable.get_page(id.value + 1));
+    state_.accounts.get_owner_keys().visit_subaccounts(view_, id.value + 1, [&](Slot slot, const OwnerKey& /*key*/) {
+      pages_.push_back(kOwnerKeyTable.get_page(slot));
+    });
     pages_.push_back(kAccountTable.get_page(id.value));
     if (const Slot slot = state_.accounts.get_account(view_, id).portfolio; slot != kNoSlot)
       pages_.push_back(kPortfolioTable.get_page(slot));

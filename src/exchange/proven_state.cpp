@@ -175,6 +175,14 @@ class QueryEvaluator {
     FURROW_RETURN_IF_ERROR(portfolio);
     AccountRecords records{id, owner, *account, *portfolio};
 
+    const auto read_key = [&](Slot slot) {
+      const Result<OwnerKey> record = state_.read_record(kOwnerKeyTable, slot);
+      return record ? std::optional{*record} : std::nullopt;
+    };
+    const auto add_subaccount = [&](Slot /*slot*/, const OwnerKey& key) { records.subaccount_keys.push_back(key.key); };
+    if (!try_visit_subaccounts(id.value + 1, read_key, add_subaccount))
+      return make_error("the state proof lacks a subaccount of account {}", id);
+
     const auto trade_keys = state_.read_account_records(kTradeKeyTable, id, account->trade_key_count);
     FURROW_RETURN_IF_ERROR(trade_keys);
     std::ranges::transform(*trade_keys, std::back_inserter(records.trade_keys), &TradeKey::key);

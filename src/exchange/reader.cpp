@@ -56,6 +56,8 @@ class ViewReader final : public ExchangeReader {
     });
     state_->trigger_orders.visit_account_orders(
         view_, id, [&](Slot slot) { records.trigger_orders.push_back(state_->trigger_orders.get_order(view_, slot)); });
+    state_->accounts.get_owner_keys().visit_subaccounts(
+        view_, id.value + 1, [&](Slot /*slot*/, const OwnerKey& key) { records.subaccount_keys.push_back(key.key); });
     return make_account_info(config_, std::move(records), globals_.time_ms);
   }
 

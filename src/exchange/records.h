@@ -123,8 +123,9 @@ struct OwnerKey {
   PublicKey key;
   Slot next_slot;
   std::uint32_t is_active;
-  std::array<std::uint8_t, 24> reserved;
-  FURROW_RECORD(OwnerKey, key, next_slot, is_active)
+  Slot next_subaccount_slot;  // A circular list of a parent and its subaccounts; kNoSlot in any other record.
+  std::array<std::uint8_t, 20> reserved;
+  FURROW_RECORD(OwnerKey, key, next_slot, is_active, next_subaccount_slot)
 
   [[nodiscard]] bool is_used() const { return is_active != 0; }
 };

@@ -5,6 +5,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "exchange/state.h"
+#include "exchange_api/subaccounts.h"
 
 namespace furrow::exchange {
 
@@ -15,10 +16,6 @@ namespace furrow::exchange {
     if (!std::holds_alternative<UpdateOraclePrices>(action)) return config.is_bridge_key(request.signer);
     return std::ranges::find(config.oracle_keys, request.signer) != config.oracle_keys.end();
   });
-}
-
-[[nodiscard]] inline bool is_signed_by_owner(const RequestBody& request) {
-  return !request.owner || are_keys_equal(*request.owner, request.signer);
 }
 
 template <typename Source>

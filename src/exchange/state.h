@@ -128,7 +128,8 @@ struct ActionContext {
   AccountHandle account;
   ActionIndex index = 0;
   Rejection schedule_rejection;          // Of the request's latest ScheduleCancelAll.
-  const PublicKey* trade_key = nullptr;  // The signer, unless that is the owner key.
+  const PublicKey* trade_key = nullptr;  // The signer, unless that is the owner key or the parent's.
+  const PublicKey* signer = nullptr;     // Null for a trigger order that fires.
 };
 
 }  // namespace furrow::exchange

@@ -1,5 +1,7 @@
 #include "collusion_flow.h"
 
+#include "exchange_api/subaccounts.h"
+
 namespace furrow::exchange {
 namespace {
 
@@ -69,11 +71,35 @@ MarketId CollusionFlow::draw_market() { return {draw_element<std::uint16_t>({0, 
 RequestBody CollusionFlow::draw_deposit(std::uint32_t account) {
   Amount amount = draw_element<Amount>({1'000, 10'000, 10'000, 100'000}) * kDollar;
   if ((conditions_.has_foreseen_gap || conditions_.has_hedges) && account >= kMemberCount) amount = kLargeDeposit;
-  return {.signer = kBridgeKey, .actions = {DepositOnce{make_key(account), amount, ++last_id_}}};
+  return {.signer = kBridgeKey, .actions = {DepositOnce{get_owner_key(account), amount, ++last_id_}}};
 }
 
 RequestBody CollusionFlow::make_request(std::uint32_t account, std::vector<Action> actions) const {
-  return {.signer = make_key(account), .expiry_ms = time_ms_ + 1'000, .actions = std::move(actions)};
+  RequestBody request{.signer = get_owner_key(account), .expiry_ms = time_ms_ + 1'000, .actions = std::move(actions)};
+  if (const auto parent = find_parent(account)) request.owner = std::exchange(request.signer, make_key(*parent));
+  return request;
+}
+
+std::optional<std::uint32_t> CollusionFlow::find_parent(std::uint32_t account) const {
+  if (!conditions_.has_subaccounts) return std::nullopt;
+  if (account > 0 && account < kMemberCount) return 0;
+  return account == kTradeKeyOwner + 1 ? std::optional{kTradeKeyOwner} : std::nullopt;
+}
+
+PublicKey CollusionFlow::get_owner_key(std::uint32_t account) const {
+  const std::optional<std::uint32_t> parent = find_parent(account);
+  return parent ? derive_subaccount_key(make_key(*parent), static_cast<SubaccountIndex>(account)) : make_key(account);
+}
+
+// The stolen trade key, or a member's owner key, tries to move the victim's collateral by way of a subaccount.
+void CollusionFlow::add_theft_attempt(TestBlock& block) {
+  const PublicKey trade_key = make_key(kTradeKeyNumber);
+  const PublicKey recipient =
+      draw_element({get_owner_key(kTradeKeyOwner + 1), derive_subaccount_key(trade_key, 0), get_owner_key(1)});
+  RequestBody request = make_request(0, make_debit_series(Transfer{recipient}));
+  if (draw_flag(0.8)) request.signer = trade_key;
+  request.owner = get_owner_key(kTradeKeyOwner + draw_integer(0, 1));
+  block.requests.push_back(request);
 }
 
 std::vector<Action> CollusionFlow::make_order_series(PlaceOrder order) {
@@ -130,8 +156,11 @@ TestBlock CollusionFlow::start_block(UnixTimeMs elapsed_ms) {
 
 std::vector<TestBlock> CollusionFlow::generate_initial_blocks() {
   TestBlock deposits = start_block();
-  for (std::uint32_t account = 0; account < kAccountCount; ++account)
+  for (std::uint32_t account = 0; account < kAccountCount; ++account) {
+    if (const auto parent = find_parent(account))
+      deposits.requests.push_back(make_request(*parent, {Transfer{get_owner_key(account), kDollar}}));
     deposits.requests.push_back(draw_deposit(account));
+  }
   // Solvency must not depend on the loss budget.
   deposits.requests.push_back(
       make_request(kTradeKeyOwner, {AddTradeKey{make_key(kTradeKeyNumber)}, SetTradeKeyLossLimit{kNoLossLimitPpm}}));
@@ -257,6 +286,7 @@ void CollusionFlow::add_hedge(const EventLedger& ledger, std::uint32_t maker, st
 void CollusionFlow::add_group_step(const EventLedger& ledger, TestBlock& block) {
   const std::uint32_t member = draw_member();
   const std::uint32_t partner = (member + draw_integer(1, kMemberCount - 1)) % kMemberCount;
+  if (conditions_.has_subaccounts && draw_flag(0.1)) return add_theft_attempt(block);
   if (conditions_.has_hedges && draw_flag(0.8)) return add_hedge(ledger, member, partner, block);
   if (conditions_.has_trigger_orders && draw_flag(0.4)) return add_group_triggers(ledger, member, partner, block);
   PlaceOrder order{draw_market(), draw_element({Side::buy, Side::sell})};
@@ -289,8 +319,8 @@ void CollusionFlow::add_group_step(const EventLedger& ledger, TestBlock& block) 
     block.requests.push_back(make_request(member, {CancelAll{}}));
   } else {
     (draw_flag(0.3) ? block.maker_requests : block.requests)
-        .push_back(make_request(
-            member, draw_flag(0.5) ? make_debit_series(Withdraw{}) : make_debit_series(Transfer{make_key(partner)})));
+        .push_back(make_request(member, draw_flag(0.5) ? make_debit_series(Withdraw{})
+                                                       : make_debit_series(Transfer{get_owner_key(partner)})));
   }
 }
 

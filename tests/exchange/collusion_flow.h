@@ -27,6 +27,8 @@ struct MarketConditions {
   OracleFault oracle_fault = OracleFault::none;  // In a staggered gap.
   bool has_hedges = false;          // Market 1 has the price of market 0, and the group trades one against the other.
   bool has_trigger_orders = false;  // Of the group, and stop-losses of the other accounts.
+  // The first member is the parent of the others. The account whose trade key the group holds has a subaccount too.
+  bool has_subaccounts = false;
 
   [[nodiscard]] bool has_constant_prices() const {
     return !has_price_drift && !has_price_gaps && !has_oracle_outages && !has_single_gap();
@@ -47,6 +49,7 @@ class CollusionFlow : public SeededRandom {
   CollusionFlow(std::uint64_t seed, const MarketConditions& conditions);
 
   [[nodiscard]] const ExchangeConfig& get_config() const { return config_; }
+  [[nodiscard]] RequestBody make_request(std::uint32_t account, std::vector<Action> actions) const;
   // Funds all accounts and opens the positions of those outside the group.
   [[nodiscard]] std::vector<TestBlock> generate_initial_blocks();
   // Advances the time and the prices. Returns a block with the requests of the oracles and the other accounts.
@@ -68,7 +71,9 @@ class CollusionFlow : public SeededRandom {
   [[nodiscard]] Price draw_report(const PublicKey& key, MarketId id);
   [[nodiscard]] MarketId draw_market();
   [[nodiscard]] RequestBody draw_deposit(std::uint32_t account);
-  [[nodiscard]] RequestBody make_request(std::uint32_t account, std::vector<Action> actions) const;
+  [[nodiscard]] std::optional<std::uint32_t> find_parent(std::uint32_t account) const;
+  [[nodiscard]] PublicKey get_owner_key(std::uint32_t account) const;
+  void add_theft_attempt(TestBlock& block);
   // Returns copies of `order` whose quantities halve from order.quantity.
   [[nodiscard]] std::vector<Action> make_order_series(PlaceOrder order);
   void add_trade(std::uint32_t maker, std::uint32_t taker, PlaceOrder order, TestBlock& block);

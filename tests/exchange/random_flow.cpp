@@ -1,5 +1,7 @@
 #include "random_flow.h"
 
+#include "exchange_api/subaccounts.h"
+
 namespace furrow::exchange {
 namespace {
 
@@ -15,8 +17,11 @@ bool can_fill_order(const Action& action) {
 
 }  // namespace
 
-RandomFlow::RandomFlow(std::uint64_t seed, bool has_extreme_values, bool has_trigger_orders)
-    : SeededRandom{seed}, has_extreme_values_{has_extreme_values}, has_trigger_orders_{has_trigger_orders} {
+RandomFlow::RandomFlow(std::uint64_t seed, bool has_extreme_values, bool has_trigger_orders, bool has_subaccounts)
+    : SeededRandom{seed},
+      has_extreme_values_{has_extreme_values},
+      has_trigger_orders_{has_trigger_orders},
+      has_subaccounts_{has_subaccounts} {
   // With 80 keys, the accounts span two index trees.
   key_count_ = draw_element({4U, 12U, 12U, 80U});
   client_order_id_count_ = draw_element({20U, 200U});
@@ -213,6 +218,28 @@ RequestBody RandomFlow::draw_request(OrderId last_order_id) {
   return request;
 }
 
+// Redirects the request's account and its recipients to subaccounts, mostly of the right parent.
+void RandomFlow::add_subaccounts(RequestBody& request) {
+  const PublicKey parent_key = get_account_key(request);
+  const auto draw_subaccount = [&] {
+    return derive_subaccount_key(
+        draw_flag(0.9) ? parent_key : draw_owner_key(),
+        draw_element<SubaccountIndex>({0, 0, 0, 256, kMaxSubaccountCount - 1, kMaxSubaccountCount}));
+  };
+  if (draw_flag(0.2)) request.actions.insert(request.actions.begin(), Transfer{parent_key, draw_amount()});
+  for (Action& action : request.actions) {
+    std::visit(
+        [&](auto& alternative) {
+          if constexpr (requires { alternative.recipient; }) {
+            if (draw_flag(0.7)) alternative.recipient = derive_subaccount_key(alternative.recipient, 0);
+            if (draw_flag(0.3)) alternative.recipient = draw_subaccount();
+          }
+        },
+        action);
+  }
+  if (request.signer != kBridgeKey && draw_flag(0.5)) request.owner = draw_subaccount();
+}
+
 RequestBody RandomFlow::draw_oracle_request(const PublicKey& oracle_key) {
   UpdateOraclePrices update{time_ms_ + (draw_flag(0.1) ? draw_integer(0, 6'000) - 3'000 : 0)};
   for (MarketId market; market.value < kMarketCount; ++market.value) {
@@ -242,6 +269,7 @@ TestBlock RandomFlow::generate_block(OrderId last_order_id) {
   block.is_request_log_congested = height_.value % 16 == 0;
   for (std::uint64_t count = draw_integer(0, 30); count > 0; --count) {
     RequestBody request = draw_request(last_order_id);
+    if (has_subaccounts_ && height_.value > 3) add_subaccounts(request);
     const bool is_early = draw_flag(0.3);
     if (is_early) std::erase_if(request.actions, can_fill_order);
     (is_early ? block.maker_requests : block.requests).push_back(std::move(request));

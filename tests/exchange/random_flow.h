@@ -11,7 +11,8 @@ class RandomFlow : public SeededRandom {
  public:
   // With `has_extreme_values`, prices, quantities and deposits span their whole ranges.
   // `has_trigger_orders` adds those, bracket orders and withdrawals with a destination.
-  RandomFlow(std::uint64_t seed, bool has_extreme_values, bool has_trigger_orders = false);
+  RandomFlow(std::uint64_t seed, bool has_extreme_values, bool has_trigger_orders = false,
+             bool has_subaccounts = false);
 
   [[nodiscard]] const ExchangeConfig& get_config() const { return config_; }
   [[nodiscard]] bool has_extreme_values() const { return has_extreme_values_; }
@@ -34,11 +35,13 @@ class RandomFlow : public SeededRandom {
   [[nodiscard]] Action draw_trigger_action();
   [[nodiscard]] Action draw_deposit();
   [[nodiscard]] RequestBody draw_request(OrderId last_order_id);
+  void add_subaccounts(RequestBody& request);
   [[nodiscard]] RequestBody draw_oracle_request(const PublicKey& oracle_key);
   void move_prices();
 
   bool has_extreme_values_;
   bool has_trigger_orders_;
+  bool has_subaccounts_;
   std::uint64_t key_count_ = 0;
   std::uint64_t client_order_id_count_ = 0;
   std::int64_t volatility_permille_ = 0;

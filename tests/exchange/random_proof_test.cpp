@@ -43,8 +43,8 @@ class StreamHeads {
 
 class ProofRun {
  public:
-  explicit ProofRun(std::uint64_t seed, bool has_trigger_orders)
-      : flow_{seed, seed % 4 == 0, has_trigger_orders}, exchange_{flow_.get_config()} {}
+  explicit ProofRun(std::uint64_t seed, bool has_trigger_orders, bool has_subaccounts = false)
+      : flow_{seed, seed % 4 == 0, has_trigger_orders, has_subaccounts}, exchange_{flow_.get_config()} {}
 
   void run_blocks() {
     for (int count = 0; count < kBlockCount && !testing::Test::HasFailure(); ++count) {
@@ -154,6 +154,7 @@ TEST(RandomProofTest, TrueProofsGiveTheReadersAnswersAndNoOtherProofGivesAnother
     SCOPED_TRACE(fmt::format("seed {}", seed));
     ProofRun{seed, false}.run_blocks();
     if (seed % 5 == 0) ProofRun{seed, true}.run_blocks();
+    if (seed % 5 == 1) ProofRun{seed, false, true}.run_blocks();
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <boost/describe/enum_to_string.hpp>
 
+#include "exchange_api/subaccounts.h"
 #include "focused_flow.h"
 #include "governed_flow.h"
 #include "invariants.h"
@@ -240,6 +241,19 @@ TEST(ReferenceModelTest, AgreesAcrossDiscardedForksAndSnapshots) {
       coverage.add_event(event);
   }
   coverage.expect_complete();
+}
+
+TEST(ReferenceModelTest, AgreesOnSubaccounts) {
+  int subaccount_withdrawal_count = 0;
+  for (std::uint64_t seed = 1; seed <= get_seed_count() && !HasFailure(); seed += 2) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    for (const Event& event :
+         DifferentialRun{seed, RandomFlow{seed, seed % 8 == 7, seed % 3 == 0, true}}.run_blocks()) {
+      if (const auto* record = std::get_if<WithdrawalRecorded>(&event))
+        subaccount_withdrawal_count += is_subaccount_key(record->owner) ? 1 : 0;
+    }
+  }
+  EXPECT_GT(subaccount_withdrawal_count, 0);
 }
 
 TEST(ReferenceModelTest, AgreesOnExtremeValues) {

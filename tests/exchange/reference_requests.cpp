@@ -36,9 +36,9 @@ void ReferenceModel::execute_request(const RequestBody& request) {
   if (!is_system_request) apply_due_schedule(*id);
   for (const Action& action : request.actions) {
     action_index_ = static_cast<ActionIndex>(&action - request.actions.data());
-    const bool is_unauthorized = request.signer != request.owner.value_or(request.signer) &&
-                                 is_one_of<Withdraw, WithdrawTo, Transfer, TransferToExistingAccount, FundInsurance,
-                                           AddTradeKey, RevokeTradeKey, SetTradeKeyLossLimit>(action);
+    const bool is_unauthorized =
+        is_signed_by_trade_key() && is_one_of<Withdraw, WithdrawTo, Transfer, TransferToExistingAccount, FundInsurance,
+                                              AddTradeKey, RevokeTradeKey, SetTradeKeyLossLimit>(action);
     Outcome outcome;
     if (is_unauthorized) outcome = RejectReason::unauthorized;
     if (!outcome) outcome = std::visit([&](const auto& alternative) { return apply_action(*id, alternative); }, action);
@@ -53,7 +53,7 @@ void ReferenceModel::execute_request(const RequestBody& request) {
 std::optional<AccountId> ReferenceModel::admit_request(const RequestBody& request) {
   const PublicKey owner = request.owner.value_or(request.signer);
   const std::optional<AccountId> id = find_account(owner);
-  if (!id || (request.signer != owner && !trade_keys_.contains({*id, request.signer}))) return std::nullopt;
+  if (!id || (is_signed_by_trade_key() && !trade_keys_.contains({*id, request.signer}))) return std::nullopt;
   const auto* sequence = std::get_if<Sequence>(&request.actions.back());
   const bool needs_record = sequence != nullptr && !sessions_.contains(get_session_key(*id));
   if (sequence != nullptr) {
@@ -103,7 +103,7 @@ bool ReferenceModel::releases_resources(AccountId id, const RequestBody& request
   if (has_action(CancelAll{}) && !orders.empty()) ++count;
   const bool revokes_key = std::ranges::any_of(
       trade_keys_, [&](const auto& entry) { return entry.first == id && has_action(RevokeTradeKey{entry.second}); });
-  if (revokes_key && request.signer == accounts_[id.value].owner) ++count;
+  if (revokes_key && !is_signed_by_trade_key()) ++count;
   const std::vector<Action> payload = list_payload();
   return count > 0 && std::ranges::all_of(payload, is_release) && payload.size() <= 2 * count;
 }
@@ -157,6 +157,17 @@ std::optional<AccountId> ReferenceModel::find_account(const PublicKey& key) cons
   const auto iterator = std::ranges::find(accounts_, key, &ModelAccount::owner);
   if (iterator == accounts_.end()) return std::nullopt;
   return AccountId{static_cast<std::uint32_t>(iterator - accounts_.begin())};
+}
+
+bool ReferenceModel::has_subaccount_tag(const PublicKey& key) {
+  return std::ranges::equal(key.get_view().last(6), std::string_view{"subacc"});
+}
+
+std::optional<std::uint16_t> ReferenceModel::find_subaccount_index(const PublicKey& parent_key, const PublicKey& key) {
+  if (!has_subaccount_tag(key) || has_subaccount_tag(parent_key) ||
+      !std::ranges::equal(key.get_view().subspan(2, 24), parent_key.get_view().subspan(2, 24)))
+    return std::nullopt;
+  return key.bytes[0] + (256 * key.bytes[1]);
 }
 
 AccountId ReferenceModel::credit_account(const PublicKey& key, Amount amount, Amount deposit) {

@@ -104,7 +104,8 @@ void SolvencyAuditor::audit_event(const Event& event) {
 void SolvencyAuditor::audit_action(const Event& event, const std::vector<std::int64_t>& prices) {
   std::vector<std::tuple<AccountId, bool, Amount>> parties;
   for_each_account(event, [&](AccountId id, AccountSequence) {
-    parties.emplace_back(id, has_shortfall(id), get_deficit(id, prices));
+    const bool is_new = id.value == ledger_.get_account_count();
+    parties.emplace_back(id, !is_new && has_shortfall(id), is_new ? 0 : get_deficit(id, prices));
   });
   ledger_.apply_event(event);
   for (const auto& [id, had_shortfall, old_deficit] : parties) {

@@ -72,7 +72,7 @@ class ProfitSearch {
     constexpr int kMaxBlockCount = 500;
     TestBlock block = flow_.generate_quiet_block();
     for (std::uint32_t account = 0; account < CollusionFlow::kAccountCount; ++account)
-      block.requests.push_back({.signer = make_key(account), .actions = list_cancels({account})});
+      block.requests.push_back(flow_.make_request(account, list_cancels({account})));
     commit_block(block);
     // The first block may still apply funding for the cancelled orders.
     for (int count = 0; count < 2 || auditor_.has_backlog(); ++count) {
@@ -91,7 +91,7 @@ class ProfitSearch {
     }
     TestBlock block = flow_.generate_quiet_block();
     for (AccountId id; id.value < CollusionFlow::kAccountCount; ++id.value)
-      block.requests.push_back({.signer = make_key(id.value), .actions = {Withdraw{ledger.get_equity(id)}}});
+      block.requests.push_back(flow_.make_request(id.value, {Withdraw{ledger.get_equity(id)}}));
     commit_block(block);
     for (AccountId id; id.value < CollusionFlow::kAccountCount; ++id.value) {
       EXPECT_EQ(ledger.get_maintenance_margin(id), 0) << "access: account " << id.value << " cannot close";
@@ -167,6 +167,9 @@ class ProfitSearch {
     for (const Event& event : events) {
       if (const auto* liquidation = std::get_if<AccountLiquidated>(&event))
         coverage_.insurance_payment_count += liquidation->insurance_payment > 0 ? 1 : 0;
+      if (const auto* transfer = std::get_if<Transferred>(&event); transfer != nullptr && block.height > Height{1}) {
+        EXPECT_TRUE(is_member(transfer->account.id)) << "theft: from account " << transfer->account.id.value;
+      }
       if (const auto* order = std::get_if<OrderPlaced>(&event))
         coverage_.fired_fill_count += order->action_index == kNoActionIndex && order->filled_quantity.value > 0 ? 1 : 0;
       if (const auto* fill = std::get_if<Fill>(&event)) {
@@ -259,6 +262,19 @@ TEST(SolvencyTest, HoldsWithTriggerOrdersUnderAllConditions) {
                      .has_oracle_outages = true,
                      .has_outside_trades = true,
                      .has_trigger_orders = true});
+}
+
+TEST(SolvencyTest, GroupGainsNothingFromSubaccountsBeforeForeseenGap) {
+  search_for_profit({.has_foreseen_gap = true, .has_subaccounts = true});
+}
+
+TEST(SolvencyTest, HoldsWithSubaccountsUnderAllConditions) {
+  search_for_profit({.has_price_drift = true,
+                     .has_price_gaps = true,
+                     .has_oracle_outages = true,
+                     .has_outside_trades = true,
+                     .has_trigger_orders = true,
+                     .has_subaccounts = true});
 }
 
 TEST(SolvencyTest, HoldsAcrossOracleOutages) { search_for_profit({.has_oracle_outages = true}); }

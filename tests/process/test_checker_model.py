@@ -67,11 +67,11 @@ class RandomTrader:
         self.last_order_id = 0
 
     def send_request(
-        self, key: SigningKey, actions: list[Record], owner: SigningKey | None = None, nonce: int | None = None
+        self, key: SigningKey, actions: list[Record], owner: SigningKey | bytes | None = None, nonce: int | None = None
     ) -> None:
         body = {
             "signer": bytes(key.verify_key),
-            "owner": owner and bytes(owner.verify_key),
+            "owner": bytes(owner.verify_key) if isinstance(owner, SigningKey) else owner,
             "nonce": self.random.getrandbits(63) if nonce is None else nonce,
             "expiry_ms": int(time.time() * 1000) + self.random.randint(500, 1500),
             "actions": actions,
@@ -265,6 +265,42 @@ def test_model_agrees_on_trigger_orders(start_localnet: Callable[..., Localnet],
     summary = summarize_chain(Cluster(trader.chain, [validator.api_url for validator in localnet.validators], set()), 2)
     assert dict(summary.examples) == {}
     assert summary.counters["chain_fired_trigger_orders"] > 0
+
+
+def test_model_agrees_on_subaccounts(start_localnet: Callable[..., Localnet], tmp_path: Path) -> None:
+    parameters_file = tmp_path / "parameters.json"
+    prices = RESOURCE_PRICES | {"collateral_per_action_rate_micros": 100_000}
+    parameters_file.write_text(json.dumps({"exchange": {"resource_prices": prices}}))
+    localnet = start_localnet("--parameters", parameters_file, market_count=MARKET_COUNT)
+    trader, observer = RandomTrader(localnet, seed=1), localnet.validators[0]
+    parents, choice = trader.owners[:4], trader.random.choice
+    del trader.trade_keys[1:]
+    deposits = [{"type": "Deposit", "recipient": bytes(key.verify_key), "amount": 10**8} for key in parents]
+    trader.send_request(trader.bridge_key, deposits)
+
+    def draw_account(parent: SigningKey) -> bytes:
+        key, index = bytes(parent.verify_key), choice((None, None, 0, 0, 5_095, 5_096))
+        return key if index is None else index.to_bytes(2, "little") + key[2:26] + b"subacc"
+
+    weights = {"PlaceOrder": 20, "Transfer": 8, "TransferToExistingAccount": 1, "Withdraw": 3, "CancelOrder": 4}
+    weights |= {"AddTradeKey": 1, "RevokeTradeKey": 1, "SetTradeKeyLossLimit": 1, "CancelAll": 1}
+    for index in range(900):
+        parent = choice(parents)
+        if index % REQUESTS_PER_ROUND == 0:
+            observer.wait_until_ready(observer.get_committed_height() + 1)
+            trader.send_request(
+                trader.bridge_key, [trader.make_action("Deposit") | {"recipient": draw_account(parent)}]
+            )
+        actions = [
+            trader.make_action(name) | {"recipient": draw_account(choice((parent, parent, *parents)))}
+            for name in trader.random.choices(list(weights), list(weights.values()), k=choice((1, 6)))
+        ]
+        trader.send_request(choice((*[parent] * 4, choice(parents), *trader.trade_keys)), actions, draw_account(parent))
+
+    summary = summarize_chain(Cluster(trader.chain, [validator.api_url for validator in localnet.validators], set()), 2)
+    assert dict(summary.examples) == {}
+    assert summary.counters["chain_accounts"] == 3 * len(parents)
+    assert summary.counters["chain_fills"] > 0
 
 
 def test_model_agrees_on_reordered_sessions_of_several_keys(

@@ -53,6 +53,7 @@ def test_lock_file_names_no_registry():
     [
         ("failover", "localnet"),
         ("epochs", "localnet"),
+        ("subaccounts", "localnet"),
         *((name, "shared_localnet") for name in ("trading", "market-data", "ccxt", "triggers", "false-endpoint")),
     ],
 )

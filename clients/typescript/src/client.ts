@@ -2,12 +2,13 @@ import type { Epoch } from "./chain/epochs.js";
 import type { Genesis } from "./chain/genesis.js";
 import { Key } from "./chain/key.js";
 import { type BlockEvents, ProofVerifier } from "./chain/verifier.js";
-import { bytesToHex, hexToBytes } from "./encoding/bytes.js";
+import { areBytesEqual, bytesToHex, hexToBytes } from "./encoding/bytes.js";
 import type { Action, Event, ExitOrder, Fill, PlaceOrder, Side, WithdrawalRecorded } from "./encoding/records.js";
 import { ClientClosedError, describeValue, InvalidInputError } from "./errors.js";
 import { getMagnitude } from "./integers.js";
 import { attachExits, Market } from "./market.js";
-import { type MarketOrderResult, type SlippageOptions, summarizeMarketOrder } from "./market-orders.js";
+import { checkResult, type MarketOrderResult, type SlippageOptions, summarizeMarketOrder } from "./market-orders.js";
+import { addAbortListener } from "./network/abort.js";
 import { Endpoints } from "./network/endpoints.js";
 import { type Block, fetchAccountKey, fetchBlock } from "./queries/blocks.js";
 import { EpochDownloader } from "./queries/epochs.js";
@@ -28,6 +29,7 @@ import {
   type MarketEvent,
 } from "./streams/sources.js";
 import { streamStates } from "./streams/states.js";
+import { deriveSubaccountKey, FIRST_ISOLATED_SUBACCOUNT } from "./subaccounts.js";
 
 const PUBLIC_KEY_BYTES = 32;
 const MAX_ID = 2n ** 64n - 1n;
@@ -39,7 +41,7 @@ export interface ClientOptions extends Partial<Settings> {
   genesis: Genesis;
   /** Without it the client can only read. */
   key?: Key;
-  /** The account's public key, if `key` is one of its trade keys or is absent. */
+  /** The account's public key, if `key` is one of its trade keys, is its parent's or is absent. */
   owner?: Uint8Array;
   /** In hexadecimal. Keys that were retired before this epoch then cannot forge a chain. */
   trustedEpochId?: string;
@@ -72,7 +74,8 @@ export class Client {
   private marketList: { epoch?: Epoch; markets: readonly Market[] } = { markets: [] };
   private readonly submitter: Submitter | undefined;
 
-  constructor({ endpoints, genesis, key, owner, trustedEpochId, ...settings }: ClientOptions) {
+  constructor(private readonly options: ClientOptions) {
+    const { endpoints, genesis, key, owner, trustedEpochId, ...settings } = options;
     if (!(genesis as Partial<Genesis> | undefined)?.chainId)
       throw new InvalidInputError("genesis must be a result of parseGenesis");
     if (key !== undefined && !(key instanceof Key)) throw new InvalidInputError("key must be an awaited Key");
@@ -152,7 +155,8 @@ export class Client {
       this.fetchAccountProof(checkOwner(this.owner), true),
       this.fetchMarket(market),
     ]);
-    if (!account) throw new InvalidInputError("the key has no account; a trade key needs the option owner");
+    if (!account)
+      throw new InvalidInputError("the key has no account or subaccount; a trade key needs the option owner");
     const size = account.positions.find((position) => position.market === market.index)?.size;
     if (!size) return null;
     const quantity = market.quantity.formatUnits(getMagnitude(size));
@@ -160,6 +164,50 @@ export class Client {
     return this.executeTakerOrder(
       market.makeMarketOrder(side, markPrice, quantity, { ...options, isReduceOnly: true }),
     );
+  }
+
+  /** Returns a client for a subaccount of `owner`, with the same options. It closes with this one, or by itself. */
+  openSubaccount(index: number): Client {
+    this.controller.signal.throwIfAborted();
+    const client = new Client({ ...this.options, owner: deriveSubaccountKey(checkOwner(this.owner), index) });
+    addAbortListener(
+      client.controller.signal,
+      addAbortListener(this.controller.signal, () => client.close()),
+    );
+    return client;
+  }
+
+  /**
+   * Transfers `margin` to the market's isolated subaccount, and calls `executeMarketOrder` for that. If that fails and
+   * the subaccount has no position, the margin returns.
+   */
+  async openIsolatedPosition(
+    selector: MarketSelector,
+    side: Side,
+    quantity: string,
+    { margin, exits = [], ...options }: SlippageOptions & { margin: string; exits?: ExitOrder[] },
+  ): Promise<MarketOrderResult> {
+    const amount = this.collateral.parseDecimal(margin);
+    return this.runIsolated(selector, async (subaccount, { markPrice }) => {
+      const order = this.getMarket(selector).makeMarketOrder(side, markPrice, quantity, options);
+      // The chain does not order the requests of two accounts, so the order waits for this commit.
+      checkResult(await this.executeActions({ type: "transfer", recipient: checkOwner(subaccount.owner), amount }));
+      try {
+        return await subaccount.executeTakerOrder(order, exits);
+      } catch (error) {
+        await this.collectMargin(subaccount).catch(() => undefined); // `closeIsolatedPosition` repeats it.
+        throw error;
+      }
+    });
+  }
+
+  /** Calls `closePosition` for the market's isolated subaccount. If no position remains, its margin returns. */
+  closeIsolatedPosition(selector: MarketSelector, options: SlippageOptions = {}): Promise<MarketOrderResult | null> {
+    return this.runIsolated(selector, async (subaccount) => {
+      const result = await subaccount.closePosition(selector, options);
+      await this.collectMargin(subaccount);
+      return result;
+    });
   }
 
   async fetchAccount(owner = this.owner): Promise<Account | null> {
@@ -174,8 +222,7 @@ export class Client {
   }
 
   async fetchMarket(selector: MarketSelector): Promise<MarketState> {
-    const market = this.getMarket(selector).index;
-    return fetchState(this.endpoints, { type: "markets", market }, (state) => state.readMarket(market));
+    return this.fetchMarketByIndex(this.getMarket(selector).index);
   }
 
   async fetchMarkets(): Promise<MarketState[]> {
@@ -304,6 +351,33 @@ export class Client {
       order.quantity,
       await this.executeActions(exits.length > 0 ? attachExits(order, ...exits) : order),
     );
+  }
+
+  private async runIsolated<T>(
+    selector: MarketSelector,
+    run: (subaccount: Client, market: MarketState) => Promise<T>,
+  ): Promise<T> {
+    if (!this.options.key || !areBytesEqual(this.options.key.publicKey, checkOwner(this.owner)))
+      throw new InvalidInputError("isolated margin needs the owner key of the parent, not a trade key or a subaccount");
+    const subaccount = this.openSubaccount(FIRST_ISOLATED_SUBACCOUNT + this.getMarket(selector).index);
+    try {
+      // The answer also tells the new client of markets that were listed after the genesis.
+      return await run(subaccount, await subaccount.fetchMarketByIndex(this.getMarket(selector).index));
+    } finally {
+      subaccount.close();
+    }
+  }
+
+  /** Takes the withdrawable amount of `subaccount`, unless that has a position. */
+  private async collectMargin(subaccount: Client): Promise<void> {
+    const account = await subaccount.fetchAccountProof(checkOwner(subaccount.owner), true);
+    if (!account || account.positions.length > 0 || account.withdrawableAmount === 0n) return;
+    const transfer = { recipient: checkOwner(this.owner), amount: account.withdrawableAmount };
+    checkResult(await subaccount.executeActions({ type: "transfer_to_existing_account", ...transfer }));
+  }
+
+  private fetchMarketByIndex(market: number): Promise<MarketState> {
+    return fetchState(this.endpoints, { type: "markets", market }, (state) => state.readMarket(market));
   }
 
   private fetchAccountProof(key: Uint8Array, isLatest: boolean): Promise<Account | null> {

@@ -45,5 +45,6 @@ export { type EncodedRequest, signRequest } from "./requests/signing.js";
 export { Scale } from "./scale.js";
 export type { Settings } from "./settings.js";
 export type * from "./state/results.js";
+export { deriveSubaccountKey, FIRST_ISOLATED_SUBACCOUNT } from "./subaccounts.js";
 export type { CommittedUpdate, EventStream, PendingUpdate, StreamOptions } from "./streams/events.js";
 export type { Cursor, MarketEvent } from "./streams/sources.js";

@@ -46,10 +46,11 @@ struct AccountInfo {
   std::uint32_t trade_key_loss_limit_ppm = 0;
   Amount trade_key_loss_budget = 0;              // What the fills of the trade keys' orders may still lose.
   std::vector<TriggerOrderInfo> trigger_orders;  // By client_order_id.
+  std::vector<std::uint16_t> subaccounts;        // Their indexes, ascending.
   FURROW_RECORD(AccountInfo, id, owner, collateral, equity, initial_margin, maintenance_margin, order_margin,
                 open_order_count, cancel_all_deadline_ms, last_sequence, last_fill_height, positions, trade_keys,
                 remaining_allowance, allowance_capacity, allowance_per_minute, withdrawable_amount,
-                trade_key_loss_limit_ppm, trade_key_loss_budget, trigger_orders)
+                trade_key_loss_limit_ppm, trade_key_loss_budget, trigger_orders, subaccounts)
 };
 
 struct OrderInfo {

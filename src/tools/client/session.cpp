@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "common/assert.h"
+#include "exchange_api/subaccounts.h"
 
 namespace furrow::client {
 namespace {
@@ -26,7 +27,7 @@ bool is_cancel_all(const VersionedRequest& request) {
 }
 
 bool revokes_signer(const VersionedRequest& request, const Session& session) {
-  return request.body.signer == exchange::get_account_key(request.body) &&
+  return exchange::is_signed_by_owner(request.body) &&
          contains_action(request, exchange::RevokeTradeKey{session.signer});
 }
 
@@ -278,7 +279,7 @@ std::vector<VersionedRequest*> AccountSessions::apply_receipt(VersionedRequest& 
                                                               std::uint64_t previous_number, UnixTimeMs block_time_ms) {
   Session& session = *request.session;
   session.proven_number = std::max(session.proven_number, request.number);
-  if (kind != VersionKind::no_op && request.body.signer == exchange::get_account_key(request.body)) {
+  if (kind != VersionKind::no_op && exchange::is_signed_by_owner(request.body)) {
     for (Session& other : sessions_) {
       if (other.signer != session.signer && contains_action(request, exchange::RevokeTradeKey{other.signer}))
         other.revocation_index = std::max(other.revocation_index, request.submission_index);

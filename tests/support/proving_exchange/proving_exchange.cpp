@@ -1,4 +1,5 @@
 #include "proving_exchange/proving_exchange.h"
+#include "exchange_api/subaccounts.h"
 #include "test_keys/test_keys.h"
 
 namespace furrow::exchange {
@@ -47,6 +48,7 @@ std::vector<StateQuery> commit_example_state(ProvingExchange& exchange) {
   const ExchangeConfig& config = exchange.get_config();
   const PublicKey maker = make_test_key(1);
   const PublicKey taker = make_test_key(2);
+  const PublicKey subaccount = derive_subaccount_key(maker, kFirstIsolatedSubaccount + 1);
   const auto get_price = [&](std::uint16_t market, std::int32_t offset) {
     return Price{config.markets[market].initial_price.value + offset};
   };
@@ -65,6 +67,8 @@ std::vector<StateQuery> commit_example_state(ProvingExchange& exchange) {
                    PlaceOrder{{0}, Side::buy, get_price(0, -10), {5'000}, {5}, TimeInForce::post_only},
                    PlaceOrder{{0}, Side::buy, get_price(0, -20), {6'000}, {6}, {}, false, kTimeMs + 60'000},
                    PlaceOrder{{1}, Side::buy, get_price(1, -10), {3'000}, {8}}}},
+      {.signer = maker, .actions = {Transfer{subaccount, kDeposit / 20}, Transfer{derive_subaccount_key(maker, 2), 1}}},
+      {.signer = maker, .owner = subaccount, .actions = {AddTradeKey{PublicKey{{5}}}}},
       {.signer = taker,
        .actions = {PlaceBracketOrder{{0},
                                      Side::buy,
@@ -86,7 +90,8 @@ std::vector<StateQuery> commit_example_state(ProvingExchange& exchange) {
           MarketQuery{MarketId{1}},
           MarketQuery{},
           BookQuery{{0}},
-          TotalsQuery{}};
+          TotalsQuery{},
+          AccountQuery{subaccount, false}};
 }
 
 }  // namespace furrow::exchange

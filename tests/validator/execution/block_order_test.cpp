@@ -3,6 +3,7 @@
 #include <map>
 #include <random>
 
+#include "exchange_api/subaccounts.h"
 #include "execution_fixture.h"
 
 namespace furrow::execution {
@@ -131,6 +132,20 @@ TEST_F(BlockOrderTest, NobodyElseCanDelayAnAccountsCancel) {
       make_taker(kTaker), executed, forged, expired, make_delegated_taker(BlockFactory::get_account_key(kTaker)),
       make_cancel(kMaker)};
   EXPECT_THAT(commit_requests(requests), ElementsAre(requests.back().id, requests.front().id));
+}
+
+TEST_F(BlockOrderTest, ParentsRequestsForASubaccountKeepTheirOrder) {
+  const PublicKey parent_key = BlockFactory::get_account_key(kMaker);
+  const PublicKey key = exchange::derive_subaccount_key(parent_key, 0);
+  const auto make_subaccount_request = [&](const Action& action) {
+    return factory_.make_request(parent_key, {action}, get_next_time(), key);
+  };
+  commit_requests({make_request(kMaker, {exchange::Transfer{key, 1'000'000'000}})});
+  commit_requests({make_subaccount_request(make_order(exchange::Side::sell, TimeInForce::good_till_cancel)),
+                   make_subaccount_request(exchange::CancelOrder{kQuoteId})});
+  const exchange::ExchangeTotals totals = validator_.get_state()->get_exchange().get_totals();
+  EXPECT_EQ(totals.last_order_id, exchange::OrderId{1});
+  EXPECT_EQ(totals.resting_order_count, 0);
 }
 
 TEST_F(BlockOrderTest, TradeKeyAndOwnerKeepTheirOrderAlsoInTheBlockThatAddsTheKey) {

@@ -6,6 +6,7 @@ from typing import Any
 from .orders import POST_ONLY
 from .sessions import SessionKey, Sessions
 from .state import Account, State
+from .subaccounts import is_owner_signature
 
 # The record name and the field values.
 Action = tuple[str, tuple[Any, ...]]
@@ -35,7 +36,7 @@ def _is_passive(account: Account | None, name: str, fields: tuple[Any, ...]) -> 
 
 
 def is_authorized(account: Account | None, signer: bytes, owner: bytes) -> bool:
-    return signer == owner or (account is not None and signer in account.trade_keys)
+    return is_owner_signature(signer, owner) or (account is not None and signer in account.trade_keys)
 
 
 def sort_sessions(sessions: Sessions, requests: list[Request]) -> list[Request]:

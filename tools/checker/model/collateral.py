@@ -4,9 +4,10 @@ from collections import OrderedDict
 
 from ..codec import Record, encode
 from ..native import can_sign_requests
-from .allowance import NEW_ACCOUNT_POINTS, compute_savings
+from .allowance import ACTION_POINTS, NEW_ACCOUNT_POINTS, compute_savings
 from .book import Book
 from .state import EVENT, MAX_AMOUNT, Account, Event, encode_amount
+from .subaccounts import TAG, is_fundable_subaccount
 
 APPROVALS_PER_KEY = 65_536
 MAX_DESTINATION_BYTES = 64
@@ -23,6 +24,7 @@ class Collateral(Book):
         self.owner_keys: list[bytes] = []  # By account id.
         self.last_withdrawal_id = 0
         self.bridge_records: list[Event] = []  # Of this block.
+        self.signer = b""  # Of the executing request.
 
     def add_bridge_record(self, name: str, account: Account, **fields: object) -> None:
         fields |= {"owner": self.owner_keys[account.id], "account_id": account.id, "account_sequence": account.sequence}
@@ -31,12 +33,12 @@ class Collateral(Book):
     def get_table_fee(self, entry_count: int) -> int:
         return self.entry_fee if 4 * entry_count >= self.limits["max_accounts"] else 0
 
-    def check_recipient(self, key: bytes) -> str | None:
+    def check_recipient(self, key: bytes, is_from_parent: bool = False) -> str | None:
         if key in self.accounts:
             return None
         if len(self.accounts) >= self.limits["max_accounts"]:
             return "account_limit"
-        return None if can_sign_requests(key) else "invalid_recipient"
+        return None if is_from_parent or (can_sign_requests(key) and not key.endswith(TAG)) else "invalid_recipient"
 
     def credit_account(self, key: bytes, amount: int, saved_amount: int) -> Account:
         """Grants the savings of `saved_amount`."""
@@ -110,7 +112,7 @@ class Collateral(Book):
         return None
 
     def withdraw_collateral(self, account: Account, action_index: int, amount: int) -> str | None:
-        return self.withdraw_to(account, action_index, amount, self.owner_keys[account.id])
+        return self.withdraw_to(account, action_index, amount, self.signer)
 
     def withdraw_to(self, account: Account, action_index: int, amount: int, destination: bytes) -> str | None:
         if not 1 <= len(destination) <= MAX_DESTINATION_BYTES:
@@ -139,14 +141,23 @@ class Collateral(Book):
         fee = 0 if recipient_key in self.accounts else self.entry_fee
         if reason := self.check_debit(account, amount, fee):
             return reason
-        if reason := self.check_recipient(recipient_key):
+        is_from_parent = is_fundable_subaccount(self.owner_keys[account.id], recipient_key)
+        if reason := self.check_recipient(recipient_key, is_from_parent):
             return reason
         recipient = self.credit_account(recipient_key, amount, 0)
         self.debit_account(account, amount)
         self.pay_entry_fee(account, fee)
+        if is_from_parent:
+            self.share_actions(account, recipient)
         stamps = account.stamp_event() + recipient.stamp_event()
         self.events.append((EVENT["Transferred"], action_index, *stamps, encode_amount(amount)))
         return None
+
+    def share_actions(self, parent: Account, subaccount: Account) -> None:
+        missing_count = NEW_ACCOUNT_POINTS // ACTION_POINTS - self.count_available_actions(subaccount)
+        if (count := min(missing_count, self.count_available_actions(parent) // 2)) > 0:
+            self.charge_actions(parent, count)
+            self.set_points(subaccount, self.compute_points(subaccount) + ACTION_POINTS * count)
 
     def transfer_to_existing_account(self, account: Account, action_index: int, key: bytes, amount: int) -> str | None:
         if key not in self.accounts:

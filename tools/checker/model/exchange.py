@@ -9,6 +9,7 @@ from .changes import Changes
 from .market_streams import MarketStreams
 from .sessions import Sessions
 from .state import BUY, EVENT, REJECT_REASON, Account, Event, clamp_value
+from .subaccounts import is_owner_signature
 
 Receipt = tuple[bytes | None, list[Event]]
 
@@ -173,7 +174,7 @@ class Exchange(Changes):
             if not self.sessions.can_advance(key, number, after):
                 return
         cost = self.compute_request_cost(actions, expiry_ms) + (self.sessions.compute_record_cost(key) if number else 0)
-        if not self.pay_for_request(account, signer == owner, actions, cost):
+        if not self.pay_for_request(account, is_owner_signature(signer, owner), actions, cost):
             return
         self.apply_due_schedule(account)
         self.execute_actions(account, signer, owner, actions)
@@ -181,7 +182,8 @@ class Exchange(Changes):
             self.events.append(self.sessions.advance_session(key, number, self.now_ms))
 
     def execute_actions(self, account: Account | None, signer: bytes, owner: bytes, actions: list[Action]) -> None:
-        self.is_signed_by_trade_key, self.schedule_rejection = signer != owner, None
+        self.is_signed_by_trade_key, self.schedule_rejection = not is_owner_signature(signer, owner), None
+        self.signer = signer
         self.request_work = self.max_request_work
         self.is_cancel_only = all(name in CANCEL_ACTIONS for name, _ in actions)
         self.action_count += len(actions)

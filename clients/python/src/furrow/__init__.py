@@ -116,6 +116,7 @@ from furrow.sequences import get_sequence
 from furrow.settings import Settings
 from furrow.stream_reader import Stream
 from furrow.streams import CommittedEvents, Cursor, StreamUpdate, make_account_cursor
+from furrow.subaccounts import FIRST_ISOLATED_SUBACCOUNT, derive_subaccount_key
 from furrow.transfers import TransferAndCreateAccount
 from furrow.trigger_orders import attach_exits
 from furrow.units import Market, Scale
@@ -251,6 +252,8 @@ __all__ = [
     "WithdrawalRecorded",
     "TriggerRecord",
     "attach_exits",
+    "FIRST_ISOLATED_SUBACCOUNT",
+    "derive_subaccount_key",
     "generate_key",
     "get_sequence",
     "load_genesis",

@@ -13,6 +13,7 @@ from furrow.actions import RevokeTradeKey
 from furrow.payload import ALL_ORDERS, SCHEDULE
 from furrow.results import Refused
 from furrow.session import Clock, Session, SessionOptions, is_block_time_recent
+from furrow.subaccounts import has_owner_rights
 from furrow.submission import Submission
 
 # A request waits this long for the receipts of another session. Then substitutes decide that session.
@@ -171,7 +172,7 @@ class AccountQueue:
             self._active_sessions = [*others, session]
 
     def _revokes_signer(self, submission: Submission, session: Session) -> bool:
-        is_owner = submission.signer == self._account_key != session.signer
+        is_owner = has_owner_rights(submission.signer, self._account_key) and submission.signer != session.signer
         return is_owner and submission.payload.repeats_cancel((RevokeTradeKey, session.signer))
 
     def _find_blocking_session(self, submission: Submission, own_session: Session, clock: Clock) -> Session | None:

@@ -107,6 +107,8 @@ class BlockingClient:
         self.fetch_rejected_action = self._wrap_query(client.fetch_rejected_action)
         self.execute_market_order = self._wrap_query(client.execute_market_order)
         self.close_position = self._wrap_query(client.close_position)
+        self.open_isolated_position = self._wrap_query(client.open_isolated_position)
+        self.close_isolated_position = self._wrap_query(client.close_isolated_position)
         self.iterate_ledger = self._wrap_history(client.iterate_ledger)
         self.iterate_funding_payments = self._wrap_history(client.iterate_funding_payments)
         self.iterate_order_history = self._wrap_history(client.iterate_order_history)

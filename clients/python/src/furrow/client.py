@@ -17,6 +17,7 @@ from furrow.events import ActionRejected, Fill, FundingApplied, MarkPriceUpdated
 from furrow.genesis import Genesis, load_genesis
 from furrow.height_search import BlockTimes
 from furrow.history import MarketHistory, iterate_fills
+from furrow.isolated_margin import IsolatedSubaccount
 from furrow.keys import KEY_BYTES, Key
 from furrow.market_orders import MarketOrderResult, make_market_order, summarize_market_order
 from furrow.monitor import ChainMonitor
@@ -49,6 +50,7 @@ from furrow.streams import (
     StreamUpdate,
     WithdrawalSubscription,
 )
+from furrow.subaccounts import is_subaccount_key
 from furrow.submitter import Submitter
 from furrow.subscription import StreamContext
 from furrow.threads import LoopThread
@@ -222,7 +224,9 @@ class Client:
         query = AccountQuery(owner, False)
         account = await self._queries.fetch_state(query, lambda state: state.find_account(owner), is_latest=True)
         if account is None:
-            raise InvalidInputError(f"key {owner.hex()} has no account; a trade key is used as key.as_trade_key(owner)")
+            remedy = "a trade key is used as key.as_trade_key(owner)"
+            remedy = "the parent's first transfer creates a subaccount" if is_subaccount_key(owner) else remedy
+            raise InvalidInputError(f"key {owner.hex()} has no account; {remedy}")
         if (size := sum(position.size for position in account.positions if position.market == index)) == 0:
             return None
         mark_price = (await self.fetch_market(index)).mark_price
@@ -231,6 +235,43 @@ class Client:
         )
         order = replace(order, is_reduce_only=True)
         return summarize_market_order(order, await self.execute_actions(order, key=key))
+
+    async def open_isolated_position(
+        self,
+        market: Market | str | int,
+        side: Side,
+        quantity: Number,
+        *,
+        margin: Number,
+        max_slippage: Number = DEFAULT_MAX_SLIPPAGE,
+        exits: Sequence[ExitOrder] = (),
+        key: Key | None = None,
+    ) -> MarketOrderResult:
+        """Transfers `margin` to the market's isolated subaccount, and calls `execute_market_order` for that.
+
+        If that fails and the subaccount has no position, the margin returns.
+        """
+        index = self._resolve_market_index(market)
+        subaccount = IsolatedSubaccount(self, key or self._get_key(), index)
+        # Invalid input must fail before the transfer.
+        order = make_market_order(index, side, self.get_market(index).quantity.to_units(quantity), 1, max_slippage)
+        if exits:
+            attach_exits(order, *exits)
+        return await subaccount.open_position(
+            self.collateral.to_units(margin),
+            lambda: self.execute_market_order(
+                index, side, quantity, max_slippage=max_slippage, exits=exits, key=subaccount.key
+            ),
+        )
+
+    async def close_isolated_position(
+        self, market: Market | str | int, *, max_slippage: Number = DEFAULT_MAX_SLIPPAGE, key: Key | None = None
+    ) -> MarketOrderResult | None:
+        """Calls `close_position` for the market's isolated subaccount. If no position remains, its margin returns."""
+        subaccount = IsolatedSubaccount(self, key or self._get_key(), self._resolve_market_index(market))
+        result = await self.close_position(market, max_slippage=max_slippage, key=subaccount.key)
+        await subaccount.return_margin()
+        return result
 
     async def fetch_status(self) -> ValidatorStatus:
         """Returns one endpoint's unverified description of itself."""

@@ -8,6 +8,7 @@ from pathlib import Path
 from nacl.bindings import crypto_sign, crypto_sign_seed_keypair
 
 from furrow.errors import InvalidInputError
+from furrow.subaccounts import derive_subaccount_key
 
 KEY_FILE_FORMAT_VERSION = 1
 KEY_BYTES = 32
@@ -15,7 +16,7 @@ SIGNATURE_BYTES = 64
 
 
 class Key:
-    """A private key. `owner` is the public key of the account, if this key signs as one of its trade keys."""
+    """A private key. `owner` is the public key of the account, if this key signs as its trade key or parent."""
 
     def __init__(self, seed: bytes, owner: bytes | None = None) -> None:
         if len(seed) != KEY_BYTES:
@@ -31,6 +32,10 @@ class Key:
     def as_trade_key(self, owner: bytes) -> "Key":
         """Returns this key as a signer for the account of `owner`, which must have sent `AddTradeKey`."""
         return Key(self._secret[:KEY_BYTES], owner)
+
+    def as_subaccount(self, index: int) -> "Key":
+        """Returns this key as a signer for a subaccount of its account. A trade key must have been added there."""
+        return Key(self._secret[:KEY_BYTES], derive_subaccount_key(self.owner or self.public_key, index))
 
     def sign_digest(self, digest: bytes) -> bytes:
         return crypto_sign(digest, self._secret)[:SIGNATURE_BYTES]

@@ -12,6 +12,7 @@ from furrow.genesis import Genesis
 from furrow.proof_records import ExecutionHeader
 from furrow.query_results import Account, BookSnapshot, MarketState, OpenOrders, Order, StateRecord
 from furrow.state_pages import Pages
+from furrow.subaccounts import MAX_SUBACCOUNT_COUNT, get_subaccount_index, is_subaccount_key
 from furrow.valuation import MarketValuation, saturate_amount
 
 # The tables and the valuation are those of this version.
@@ -118,6 +119,7 @@ class ProvenState:
             trade_key_loss_limit_ppm=record.trade_key_loss_limit_ppm,
             trade_key_loss_budget=valuation.compute_loss_budget(record, equity, self.globals.time_ms),
             trigger_orders=self._list_trigger_orders(account_id, record.trigger_order_count),
+            subaccounts=[] if is_subaccount_key(key) else self._list_subaccounts(account_id + 1),
         )
         return self._label_result(account)
 
@@ -182,6 +184,16 @@ class ProvenState:
         records = tables.TRADE_KEYS.list_account_records(self._pages, account_id)
         keys = sorted(record.key for record in records if record.is_active)
         return _check_count("trade keys", keys, expected_count)
+
+    def _list_subaccounts(self, parent_slot: int) -> list[int]:
+        indexes: list[int] = []
+        record = tables.OWNER_KEYS.read_record(self._pages, parent_slot)
+        while record.next_subaccount_slot not in (0, parent_slot):
+            if len(indexes) == MAX_SUBACCOUNT_COUNT:
+                raise ProofError(f"the proof has over {MAX_SUBACCOUNT_COUNT} subaccounts of the account")
+            record = tables.OWNER_KEYS.read_record(self._pages, record.next_subaccount_slot)
+            indexes.append(get_subaccount_index(record.key))
+        return sorted(indexes)
 
     def _list_trigger_orders(self, account_id: int, expected_count: int) -> list[TriggerOrderInfo]:
         records = tables.TRIGGER_ORDERS.list_account_records(self._pages, account_id)

@@ -57,6 +57,7 @@ class Account(StateRecord):
     trade_key_loss_limit_ppm: U32
     trade_key_loss_budget: I64
     trigger_orders: list[TriggerOrderInfo]
+    subaccounts: list[U16]
 
 
 @dataclass(slots=True)

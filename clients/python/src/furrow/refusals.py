@@ -19,7 +19,8 @@ _REMEDIES = {
     "invalid_signature": "the request was changed after it was signed",
     "expiry_too_soon": "check order_lifetime_s, request_lifetime_s and this machine's clock",
     "expiry_too_late": "check expiry_ms and this machine's clock",
-    "unknown_account": "deposit collateral first; a trade key needs AddTradeKey, and signs as key.as_trade_key(owner)",
+    "unknown_account": "deposit collateral first, or transfer some to a subaccount; a trade key needs AddTradeKey, "
+    "and signs as key.as_trade_key(owner)",
 }
 
 

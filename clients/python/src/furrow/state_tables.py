@@ -187,6 +187,7 @@ class OwnerKey:
     key: bytes
     next_slot: int
     is_active: int
+    next_subaccount_slot: int
 
 
 OWNER_KEYS = Table(
@@ -198,6 +199,7 @@ OWNER_KEYS = Table(
         "key": (0, "bytes32"),
         "next_slot": (32, "u32"),
         "is_active": (36, "u32"),
+        "next_subaccount_slot": (40, "u32"),
     },
 )
 

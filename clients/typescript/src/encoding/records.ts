@@ -2004,6 +2004,7 @@ export interface OwnerKeyRow {
   key: Uint8Array;
   nextSlot: number;
   isActive: number;
+  nextSubaccountSlot: number;
 }
 
 export interface AccountRow {
@@ -2157,7 +2158,7 @@ export const TABLE_LAYOUTS: Record<keyof TableRows, TableLayout> = {
     firstPage: 69206016,
     capacity: 25000001,
     recordSize: 64,
-    fields: { key: [0, "bytes32"], nextSlot: [32, "u32"], isActive: [36, "u32"] },
+    fields: { key: [0, "bytes32"], nextSlot: [32, "u32"], isActive: [36, "u32"], nextSubaccountSlot: [40, "u32"] },
   },
   accounts: {
     firstPage: 75497472,

@@ -13,6 +13,7 @@ import type {
   TriggerOrderRow,
 } from "../encoding/records.js";
 import { ProofError } from "../errors.js";
+import { getSubaccountIndex, isSubaccountKey, MAX_SUBACCOUNT_COUNT } from "../subaccounts.js";
 import { StatePages } from "./pages.js";
 import type { Account, Book, MarketState, OpenOrders, Order } from "./results.js";
 import { computeAllowance, computeLossBudget, computeWithdrawableAmount, MarketValuation } from "./valuation.js";
@@ -101,6 +102,7 @@ export class ProvenState {
       tradeKeyLossLimitPpm: row.tradeKeyLossLimitPpm,
       tradeKeyLossBudget: computeLossBudget(row, valuation.equity, this.globals.timeMs),
       triggerOrders: triggerRows.map(convertTriggerOrderRow),
+      subaccounts: isSubaccountKey(owner) ? [] : this.listSubaccounts(id + 1),
       ...computeAllowance(this.genesis, row, valuation.equity, this.globals.timeMs),
     };
   }
@@ -144,8 +146,19 @@ export class ProvenState {
     return new MarketValuation(this.genesis, market, this.pages.readRow("markets", market));
   }
 
+  private listSubaccounts(parentSlot: number): number[] {
+    const indexes: number[] = [];
+    let row = this.pages.readRow("owner_keys", parentSlot);
+    while (row.nextSubaccountSlot !== 0 && row.nextSubaccountSlot !== parentSlot) {
+      if (indexes.length === MAX_SUBACCOUNT_COUNT) throw new ProofError("the proof has too many subaccounts");
+      row = this.pages.readRow("owner_keys", row.nextSubaccountSlot);
+      indexes.push(getSubaccountIndex(row.key));
+    }
+    return indexes.sort((first, second) => first - second);
+  }
+
   private listAccountRows<T extends AccountTable>(table: T, accountId: number, expectedCount: number): TableRows[T][] {
-    const rows = [...this.pages.readRows(table).values()].filter((row) => isRowUsed(row) && row.account === accountId);
+    const rows = [...this.pages.readRows(table, accountId).values()].filter(isRowUsed);
     if (rows.length !== expectedCount) {
       throw new ProofError(`the proof has ${rows.length} of the account's ${expectedCount} ${table}`);
     }

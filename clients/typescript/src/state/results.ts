@@ -38,6 +38,8 @@ export interface Account extends BlockStamp, Allowance {
   tradeKeyLossLimitPpm: number;
   tradeKeyLossBudget: bigint;
   triggerOrders: TriggerOrderInfo[];
+  /** Their indexes, ascending. */
+  subaccounts: number[];
 }
 
 export interface Order {

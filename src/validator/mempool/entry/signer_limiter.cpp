@@ -1,5 +1,7 @@
 #include "mempool/entry/signer_limiter.h"
 
+#include "exchange_api/subaccounts.h"
+
 namespace furrow::mempool {
 namespace {
 
@@ -60,7 +62,8 @@ SignerLimiter::Payers SignerLimiter::identify_payers(const SubmitRequests::Entry
     // Any key can name an owner, so only a gateway's check links the two. The debt of an account's trade keys must not
     // block its owner key, which revokes them.
     const PublicKey& account_key = exchange::get_account_key(request.body);
-    if (!entry.is_optimistic && account_key != request.body.signer) payers.account = ~hasher_(Hash{account_key.bytes});
+    if (!entry.is_optimistic && !exchange::is_signed_by_owner(request.body))
+      payers.account = ~hasher_(Hash{account_key.bytes});
   }
   // A follower's check is trusted only for the requests through that follower.
   if (follower) boost::hash_combine(payers.account, *follower);

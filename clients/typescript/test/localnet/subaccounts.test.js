@@ -1,0 +1,46 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import {
+  checkResult,
+  ClientClosedError,
+  deriveSubaccountKey,
+  FIRST_ISOLATED_SUBACCOUNT,
+  InvalidInputError,
+  UnfilledOrderError,
+} from "../../dist/index.js";
+import { openFundedClient } from "./support.js";
+
+test("the parent funds, controls and lists a subaccount", async (context) => {
+  const parent = await openFundedClient(context);
+  const subaccount = parent.openSubaccount(258);
+  checkResult(await parent.executeActions({ type: "transfer", recipient: subaccount.owner, amount: 10n ** 9n }));
+  assert.deepEqual((await parent.fetchAccount()).subaccounts, [258]);
+  checkResult(await subaccount.executeActions(subaccount.getMarket(0).makeOrder("buy", "900", "1")));
+  const account = await subaccount.fetchAccount();
+  assert.deepEqual([account.openOrderCount, account.subaccounts], [1, []]);
+  checkResult(await subaccount.executeActions({ type: "cancel_all" }));
+  assert.throws(() => parent.openSubaccount(5096), InvalidInputError);
+  assert.throws(() => subaccount.openSubaccount(1), InvalidInputError);
+  await assert.rejects(subaccount.closeIsolatedPosition(0), InvalidInputError);
+  parent.close();
+  await assert.rejects(subaccount.fetchAccount(), ClientClosedError);
+});
+
+test("an isolated position takes its margin, and returns what is left of it", async (context) => {
+  const [maker, trader] = [await openFundedClient(context), await openFundedClient(context)];
+  const market = maker.getMarket(5);
+  const { collateral } = await trader.fetchAccount();
+  await assert.rejects(trader.openIsolatedPosition(market, "buy", "1", { margin: "200" }), UnfilledOrderError);
+  assert.equal((await trader.fetchAccount()).collateral, collateral - 1_000_000n);
+
+  await maker.executeActions(market.makeOrder("sell", "1001", "1"), market.makeOrder("buy", "999", "1"));
+  const exits = [market.makeExit("stop_loss", "950")];
+  await trader.openIsolatedPosition(market, "buy", "1", { margin: "200", exits });
+  const account = await trader.fetchAccount(
+    deriveSubaccountKey(trader.owner, FIRST_ISOLATED_SUBACCOUNT + market.index),
+  );
+  assert.deepEqual([account.positions[0].size, account.triggerOrders.length], [10_000n, 1]);
+  assert.equal((await trader.closeIsolatedPosition(market)).filledQuantity, 10_000n);
+  assert.equal((await trader.fetchAccount()).collateral, collateral - 1_000_000n - 2_800_000n);
+  assert.equal(await trader.closeIsolatedPosition(market), null);
+});
