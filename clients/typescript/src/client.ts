@@ -144,6 +144,7 @@ export class Client {
     quantity: string,
     { exits = [], ...options }: SlippageOptions & { exits?: ExitOrder[] } = {},
   ): Promise<MarketOrderResult> {
+    if (!Array.isArray(exits)) throw new InvalidInputError(`exits must be an array, got ${describeValue(exits)}`);
     const { markPrice } = await this.fetchMarket(selector);
     return this.executeTakerOrder(this.getMarket(selector).makeMarketOrder(side, markPrice, quantity, options), exits);
   }
@@ -306,16 +307,18 @@ export class Client {
     return iterateTrades(this.endpoints, this.getMarket(selector).index);
   }
 
-  async openAccountStream(options: StreamOptions & { owner?: Uint8Array } = {}): Promise<EventStream<Event>> {
-    return openEventStream(this.endpoints, createAccountSource(checkOwner(options.owner ?? this.owner)), options);
+  async openAccountStream({ owner, ...options }: StreamOptions & { owner?: Uint8Array } = {}): Promise<
+    EventStream<Event>
+  > {
+    return openEventStream(this.endpoints, createAccountSource(checkOwner(owner ?? this.owner)), options);
   }
 
   /** The withdrawals of all accounts. Unlike other streams, it starts by default with the first, so that a bridge misses none. */
   async openWithdrawalStream({
     cursor = { height: 1n, lastSequence: 0n },
-    signal,
+    ...options
   }: Omit<StreamOptions, "onPending"> = {}): Promise<EventStream<WithdrawalRecorded>> {
-    return openEventStream(this.endpoints, createWithdrawalSource(), { cursor, signal });
+    return openEventStream(this.endpoints, createWithdrawalSource(), { cursor, ...options });
   }
 
   /** A `selector` of null selects all markets. */

@@ -41,3 +41,9 @@ export function describeValue(value: unknown): string {
   if (typeof value === "number" || typeof value === "bigint") return `the ${typeof value} ${value}`;
   return value === null ? "null" : typeof value;
 }
+
+/** `options` is what remains after destructuring the known ones. An ignored cursor or range gives a wrong answer. */
+export function rejectUnknownOptions(options: object): void {
+  const [name] = Object.keys(options);
+  if (name !== undefined) throw new InvalidInputError(`unknown option ${describeValue(name)}`);
+}

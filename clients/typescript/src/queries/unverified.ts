@@ -3,7 +3,7 @@
 import type { BlockEvents } from "../chain/verifier.js";
 import type { Fill } from "../encoding/records.js";
 import type { Parsed, Shape } from "../encoding/json.js";
-import { describeValue, InvalidInputError, ProtocolError } from "../errors.js";
+import { describeValue, InvalidInputError, ProtocolError, rejectUnknownOptions } from "../errors.js";
 import type { Endpoints } from "../network/endpoints.js";
 import { fetchJson, formatUrl, type Parameters, RefusalError } from "../network/http.js";
 
@@ -146,7 +146,8 @@ export function checkInterval(interval: CandleInterval): void {
   }
 }
 
-function formatRange({ startMs = 0, endMs }: TimeRange): Parameters {
+function formatRange({ startMs = 0, endMs, ...unknownOptions }: TimeRange): Parameters {
+  rejectUnknownOptions(unknownOptions);
   checkInteger("startMs", startMs, 0n, 2n ** 63n - 1n);
   if (endMs !== undefined) checkInteger("endMs", endMs, BigInt(startMs), 2n ** 63n - 1n);
   return { start_ms: startMs, end_ms: endMs };

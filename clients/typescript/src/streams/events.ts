@@ -3,7 +3,7 @@
 import type { BlockEvents } from "../chain/verifier.js";
 import { areBytesEqual } from "../encoding/bytes.js";
 import type { Event, RetractedFrame, StateFrame, StreamFrame } from "../encoding/records.js";
-import { InvalidInputError, ProofError } from "../errors.js";
+import { InvalidInputError, ProofError, rejectUnknownOptions } from "../errors.js";
 import { notifyListener } from "../listeners.js";
 import type { Endpoints } from "../network/endpoints.js";
 import { fetchState } from "../queries/state.js";
@@ -42,8 +42,9 @@ export type EventStream<E> = AsyncGenerator<CommittedUpdate<E>, void>;
 export async function openEventStream<E>(
   endpoints: Endpoints,
   source: EventSource<E>,
-  { cursor, signal, onPending }: StreamOptions,
+  { cursor, signal, onPending, ...unknownOptions }: StreamOptions,
 ): Promise<EventStream<E>> {
+  rejectUnknownOptions(unknownOptions);
   if (cursor && !(typeof cursor.height === "bigint" && typeof cursor.lastSequence === "bigint" && cursor.height > 0n)) {
     throw new InvalidInputError("cursor must have the bigints height, from 1, and lastSequence");
   }

@@ -85,3 +85,18 @@ test("closing ends streams, queries and requests", async (context) => {
     read.value.done && query.reason instanceof ClientClosedError && request.reason instanceof RequestFailedError,
   );
 });
+
+test("an exit, a cursor or a range in the wrong form is an error instead of being ignored", async (context) => {
+  const client = await openFundedClient(context);
+  const cursor = { height: 1n, lastSequence: 0n };
+  for (const runCall of [
+    () => client.executeMarketOrder(0, "buy", "1", { exits: client.getMarket(0).makeExit("stop_loss", "900") }),
+    () => client.openAccountStream(cursor),
+    () => client.openTradeStream(0, cursor),
+    () => client.openWithdrawalStream(cursor),
+    () => client.fetchCandles(0, "1m", { since: 5 }),
+    () => client.iterateLedger({ since: 5 }).next(),
+  ]) {
+    await assert.rejects(runCall, { name: "InvalidInputError" }, String(runCall));
+  }
+});
