@@ -64,6 +64,7 @@ class HashIndex {
   void load_slots(std::uint32_t slot_count, const Enumerator& enumerate) {
     if (slot_count == 0) return;
     header_.mutate(0) = make_header(slot_count, compute_last_bucket(slot_count));
+    buckets_.populate_records(compute_last_bucket(slot_count) + 1);
     PrefetchBatch<Entry> batch;
     const auto push_batch = [&] {
       for (const Entry entry : batch) push_entry(entry);

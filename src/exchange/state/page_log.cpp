@@ -12,13 +12,6 @@ namespace {
 
 constexpr std::size_t kPositionCount = std::size_t{1} << PageLog::kPositionBits;
 constexpr std::size_t kHugePageSize = VirtualMemory::kHugePageSize;
-constexpr PageIndex kPagesPerHugePage = kHugePageSize / kPageSize;
-// A table that reaches this page of a huge page gets huge pages from there on. A small table keeps small pages.
-constexpr PageIndex kGrowthPageOffset = kPagesPerHugePage / 4 * 3;
-// Its links do once it has this many huge pages.
-constexpr PageIndex kLinkGrowthPageCount = 4 * kPagesPerHugePage;
-
-std::size_t get_huge_page_offset(std::size_t offset_bytes) { return offset_bytes - (offset_bytes % kHugePageSize); }
 
 // The source can be changing. The race is intended, so the function is hidden from ThreadSanitizer.
 [[gnu::no_sanitize_thread]] void copy_racing_line(std::byte* output, const std::byte* line) {
@@ -84,31 +77,30 @@ std::size_t PageLog::get_log_bytes() const {
   return (block_count_ - 1 - free_block_positions_.size()) * kEntriesPerBlock * (sizeof(Entry) + kCacheLineSize);
 }
 
+// A table that fills three quarters of a huge page gets huge pages from there on. A small table keeps small pages.
 void PageLog::record_new_page(PageIndex page) {
-  if (page % kPagesPerHugePage != kGrowthPageOffset) return;
-  const std::lock_guard lock{mutex_};
-  growth_pages_.push_back(page);
+  if (page % kPagesPerHugePage == kPagesPerHugePage / 4 * 3)
+    worker_.submit_task([this, page] { allocate_ahead(page); });
 }
 
-void PageLog::enable_huge_page(PageIndex page) const {
-  const std::size_t offset = get_huge_page_offset(std::size_t{page} * kPageSize);
-  pages_.enable_huge_pages(offset, offset + kHugePageSize);
+bool PageLog::enable_huge_page(PageIndex page) {
+  const std::size_t index = page / kPagesPerHugePage;
+  if (huge_page_flags_[index].exchange(true)) return false;
+  pages_.enable_huge_pages(index * kHugePageSize, (index + 1) * kHugePageSize);
+  return true;
 }
 
-void PageLog::allocate_ahead() {
-  std::unique_lock lock{mutex_};
-  const std::vector<PageIndex> growth_pages = std::exchange(growth_pages_, {});
-  lock.unlock();
-  for (const PageIndex page : growth_pages) {
-    const std::size_t offset = get_huge_page_offset(std::size_t{page} * kPageSize);
-    pages_.collapse_huge_page(offset);
-    if (page >= kLinkGrowthPageCount &&
-        std::atomic_ref{get_links()[page - kLinkGrowthPageCount]}.load(std::memory_order_relaxed) != 0) {
-      links_.collapse_huge_page(get_huge_page_offset(page * sizeof(Link)));
-    }
-    if (page + kPagesPerHugePage >= kHashedPageCount) continue;
-    enable_huge_page(page + kPagesPerHugePage);
-    pages_.populate_page(offset + kHugePageSize);
+void PageLog::allocate_ahead(PageIndex page) {
+  // A table's links get huge pages once it has this many pages.
+  constexpr PageIndex kLinkGrowthPageCount = 4 * kPagesPerHugePage;
+  const std::size_t offset = page / kPagesPerHugePage * kHugePageSize;
+  if (page + kPagesPerHugePage < kHashedPageCount && enable_huge_page(page + kPagesPerHugePage))
+    pages_.populate_pages(offset + kHugePageSize);
+  if (enable_huge_page(page)) pages_.collapse_huge_page(offset);
+  if (page >= kLinkGrowthPageCount &&
+      std::atomic_ref{get_links()[page - kLinkGrowthPageCount]}.load(std::memory_order_relaxed) != 0 &&
+      !huge_link_page_flags_[page / kLinksPerHugePage].exchange(true)) {
+    links_.collapse_huge_page(page / kLinksPerHugePage * kHugePageSize);
   }
 }
 

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <mutex>
 #include <span>
 #include <vector>
 
+#include "state/background_worker.h"
 #include "state/page.h"
 #include "state/virtual_memory.h"
 
@@ -71,16 +73,23 @@ class PageLog {
   void release_blocks(std::span<const std::uint32_t> positions);
   [[nodiscard]] std::size_t get_log_bytes() const;
 
-  // Call it when a page is first written. allocate_ahead() then gives a growing table huge pages, without a page fault
-  // in the writer.
+  // Call it when a page is first written. A growing table then gets huge pages, without a page fault in the writer.
   void record_new_page(PageIndex page);
-  void allocate_ahead();
-  void enable_huge_page(PageIndex page) const;
+  // Returns false if the memory around `page` has had huge pages enabled before.
+  bool enable_huge_page(PageIndex page);
+  void populate_links(PageIndex first_page, PageIndex page_count) const {
+    links_.populate_pages(first_page * sizeof(Link), page_count * sizeof(Link));
+  }
 
   // The writer thread. Restores `pages`, which the newest layer has written.
   void revert_layer(LayerNumber layer, std::span<const PageIndex> pages);
 
  private:
+  static constexpr PageIndex kPagesPerHugePage = VirtualMemory::kHugePageSize / kPageSize;
+  static constexpr PageIndex kLinksPerHugePage = VirtualMemory::kHugePageSize / sizeof(Link);
+
+  void allocate_ahead(PageIndex page);
+
   VirtualMemory pages_;
   VirtualMemory links_;
   VirtualMemory entries_;
@@ -90,7 +99,11 @@ class PageLog {
   alignas(kCacheLineSize) mutable std::mutex mutex_;  // Guards the members below, and is held briefly.
   std::vector<std::uint32_t> free_block_positions_;
   std::uint32_t block_count_ = 1;
-  std::vector<PageIndex> growth_pages_;
+
+  // By huge page of pages_ and of links_: whether huge pages are enabled there.
+  std::array<std::atomic<bool>, kHashedPageCount / kPagesPerHugePage> huge_page_flags_{};
+  std::array<std::atomic<bool>, kHashedPageCount / kLinksPerHugePage> huge_link_page_flags_{};
+  BackgroundWorker worker_;  // Last, so that its thread ends first.
 };
 
 }  // namespace furrow::state

@@ -144,6 +144,11 @@ class DerivedTable {
     return record;
   }
 
+  // Before a bulk load, allocates the memory of the records below `end_index`.
+  void populate_records(std::uint64_t end_index) {
+    undo_log_->populate_table(units_, ((std::min(end_index, capacity_) / kRecordsPerUnit) + 1) * kUnitSize);
+  }
+
   void prefetch_for_read(std::uint64_t index) const {
     if (index < capacity_)
       prefetch_array_element<(kRecordsPerUnit > 1 && kUnitSize > kCacheLineSize)>(get_record(index));

@@ -20,8 +20,7 @@ std::shared_ptr<Slot[]> allocate_slots(std::size_t count) {
   const auto memory =
       std::make_shared<state::VirtualMemory>(size_bytes + ((0 - size_bytes) % state::VirtualMemory::kHugePageSize));
   memory->enable_huge_pages(0);
-  for (std::size_t offset = 0; offset < size_bytes; offset += state::VirtualMemory::kHugePageSize)
-    memory->populate_page(offset);
+  memory->populate_pages(0, size_bytes);
   return {memory, memory->get_array<Slot>()};
 }
 
