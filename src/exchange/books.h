@@ -93,6 +93,7 @@ class Books {
  private:
   using Key = RankSets::Key;
   static constexpr std::uint32_t kSideMultiplier = 0x9E37'79B1;  // Odd.
+  static_assert(2 * kMaxMarketCount <= 1U << HashIndex::kHashBitCount);
 
   [[nodiscard]] static Key make_key(const LevelKey& key) {
     return {get_side_index(key.market, key.side), get_price_rank(key.side, key.price)};

@@ -53,10 +53,14 @@ class SeededHasher {
           (left_words[3] ^ right_words[3])) == 0;
 }
 
-// A derived index from hashes to slots. A bucket is one cache line of hashes and slots, so a lookup reads only the
-// record that it finds. It grows by linear hashing: an insertion splits at most one bucket, so there is no pause.
+// A derived index from hashes to slots. A bucket is one cache line of partial hashes and slots, so a lookup seldom
+// reads a record other than the one that it finds. It grows by linear hashing: an insertion splits at most one bucket,
+// so there is no pause.
 class HashIndex {
  public:
+  // The index distinguishes hashes by this many low bits.
+  static constexpr unsigned kHashBitCount = 29;
+
   HashIndex(state::Store& store, std::uint32_t max_slot_count);
 
   // Fills an empty index. enumerate(add) calls add(hash, slot) for each of `slot_count` slots.
@@ -72,7 +76,7 @@ class HashIndex {
     };
     enumerate([&](std::uint32_t hash, Slot slot) {
       prefetch_bucket(hash);
-      batch.push_back({hash | kUsedFlag, slot});
+      batch.push_back({hash, slot});
       if (batch.size() == kPrefetchActionCount) push_batch();
     });
     push_batch();
@@ -89,8 +93,10 @@ class HashIndex {
     do {
       const Bucket& bucket = overflow_slot == kNoSlot ? source.get(buckets_, get_bucket_index(source, hash))
                                                       : source.get(overflow_buckets_, overflow_slot);
-      for (unsigned matches = bucket.match_tag(hash | kUsedFlag); matches != 0; matches &= matches - 1) {
-        if (const Slot slot = bucket.slots[std::countr_zero(matches)]; is_match(slot)) return slot;
+      for (unsigned matches = bucket.match_tag(hash); matches != 0; matches &= matches - 1) {
+        // Any other bits of the hash leave a value above kSlotMask.
+        const Slot slot = bucket.words[std::countr_zero(matches)] ^ make_word(hash, kNoSlot);
+        if (slot <= kSlotMask && is_match(slot)) return slot;
       }
       overflow_slot = bucket.get_overflow_slot();
     } while (overflow_slot != kNoSlot);
@@ -105,16 +111,25 @@ class HashIndex {
   // Returns the probable result of find_slot(), for a prefetch. It has no unpredictable branch.
   [[nodiscard]] Slot predict_slot(std::uint32_t hash) const {
     const Bucket& bucket = buckets_.get(get_bucket_index(kNewestLayer, hash));
-    const unsigned matches = bucket.match_tag(hash | kUsedFlag);
+    const unsigned matches = bucket.match_tag(hash);
     overflow_buckets_.prefetch_for_write(bucket.get_overflow_slot());
-    return bucket.slots[std::countr_zero(matches | (1U << (kBucketSize - 1)))] * static_cast<Slot>(matches != 0);
+    const Slot slot = bucket.words[std::countr_zero(matches | (1U << (kBucketSize - 1)))] & kSlotMask;
+    return slot * static_cast<Slot>(matches != 0);
   }
 
  private:
-  static constexpr std::uint32_t kBucketSize = 7;
-  // A tag is 0 in an unused entry, a hash with kUsedFlag, or kOverflowTag.
-  static constexpr std::uint32_t kUsedFlag = 1U << 31U;
-  static constexpr std::uint32_t kOverflowTag = 1;
+  static constexpr std::uint32_t kBucketSize = 9;
+  // An entry stores no low bits of its hash, which the bucket's index gives. The middle bits are above the slot in its
+  // word, and the high bits are in its tag.
+  static constexpr unsigned kLowBitCount = 9;
+  static constexpr unsigned kSlotBitCount = 27;
+  static constexpr unsigned kTagShift = kLowBitCount + (32 - kSlotBitCount);
+  static constexpr std::uint32_t kMinLastBucket = (1U << kLowBitCount) - 1;
+  static constexpr Slot kSlotMask = (1U << kSlotBitCount) - 1;
+  // A tag is 0 in an unused entry, has kUsedFlag, or is kOverflowTag.
+  using Tag = std::uint16_t;
+  static constexpr Tag kUsedFlag = 1U << (kHashBitCount - kTagShift);
+  static constexpr Tag kOverflowTag = 1;
 
   struct Header {
     std::uint32_t slot_count;
@@ -123,26 +138,35 @@ class HashIndex {
   };
 
   struct Entry {
-    std::uint32_t tag;
+    std::uint32_t hash;
     Slot slot;
   };
 
+  [[nodiscard]] static Tag make_tag(std::uint32_t hash) { return static_cast<Tag>((hash >> kTagShift) | kUsedFlag); }
+  [[nodiscard]] static std::uint32_t make_word(std::uint32_t hash, Slot slot) {
+    return (hash >> kLowBitCount << kSlotBitCount) | slot;
+  }
+
   // The last entry of a full bucket can link an overflow bucket.
   struct Bucket {
-    std::array<std::uint32_t, kBucketSize> tags;
-    std::array<Slot, kBucketSize> slots;
+    std::array<std::uint32_t, kBucketSize> words;
+    std::array<Tag, kBucketSize> tags;
+    std::uint16_t padding;
 
     [[nodiscard]] Slot get_overflow_slot() const {
-      return slots.back() * static_cast<Slot>(tags.back() == kOverflowTag);
+      return words.back() * static_cast<Slot>(tags.back() == kOverflowTag);
     }
-    // Returns one bit for each entry that has `tag`.
-    [[nodiscard]] unsigned match_tag(std::uint32_t tag) const {
+    // These two return one bit for each entry.
+    [[nodiscard]] unsigned match_tag(std::uint32_t hash) const { return find_tags(make_tag(hash)); }
+    [[nodiscard]] unsigned find_tags(Tag tag) const {
 #ifdef __SSE2__
-      const auto* const vectors = reinterpret_cast<const __m128i_u*>(this);
-      const __m128i pattern = _mm_set1_epi32(static_cast<int>(tag));
-      const __m128i words = _mm_packs_epi32(_mm_cmpeq_epi32(_mm_loadu_si128(vectors), pattern),
-                                            _mm_cmpeq_epi32(_mm_loadu_si128(vectors + 1), pattern));
-      return static_cast<unsigned>(_mm_movemask_epi8(_mm_packs_epi16(words, words))) & ((1U << kBucketSize) - 1);
+      const __m128i pattern = _mm_set1_epi16(static_cast<short>(tag));
+      const auto compare_tags = [&](std::size_t first_index) {
+        return _mm_cmpeq_epi16(_mm_loadu_si128(reinterpret_cast<const __m128i_u*>(&tags[first_index])), pattern);
+      };
+      // The low byte has entries 1 to 8, and the high byte entries 0 to 7.
+      const auto bits = static_cast<unsigned>(_mm_movemask_epi8(_mm_packs_epi16(compare_tags(1), compare_tags(0))));
+      return (2 * (bits & UINT8_MAX)) | (bits >> 8U);
 #else
       unsigned matches = 0;
       for (unsigned index = 0; index < kBucketSize; ++index) matches |= unsigned{tags[index] == tag} << index;
@@ -152,8 +176,10 @@ class HashIndex {
   };
   static_assert(state::DerivedTable<Bucket>::kUnitSize == state::kCacheLineSize);
 
-  // A bucket has 2.5 entries on average.
-  [[nodiscard]] static std::uint32_t compute_last_bucket(std::uint32_t slot_count) { return 2 * slot_count / 5; }
+  // A bucket has 3.5 entries on average.
+  [[nodiscard]] static std::uint32_t compute_last_bucket(std::uint32_t slot_count) {
+    return std::max(2 * slot_count / 7, kMinLastBucket);
+  }
   [[nodiscard]] static Header make_header(std::uint32_t slot_count, std::uint32_t last_bucket) {
     return {slot_count, last_bucket, std::bit_ceil(last_bucket + 1) - 1};
   }
