@@ -29,6 +29,8 @@ class DepositIds {
     std::uint64_t has_floor;  // Whether max_evicted_id counts.
   };
 
+  void update_index(std::uint64_t id, bool is_present);
+
   state::HashedTable<Header> header_;
   state::HashedTable<std::uint64_t> ring_;
   Forest index_;

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "exchange/account_order_index.h"
+#include "exchange/deposit_ids.h"
 #include "exchange/expiry_queue.h"
 #include "exchange/forest.h"
 #include "exchange/hash_index.h"
@@ -257,6 +258,38 @@ TEST(HashIndexTest, FindsExactlyTheInsertedSlotsDespiteEqualHashes) {
   for (Slot slot = 1; slot <= kMaxEntryCount; ++slot) {
     ASSERT_EQ(index.find_slot(kNewestLayer, hash_slot(slot), [&](Slot other) { return other == slot; }),
               slot % 3 == 0 ? kNoSlot : slot);
+  }
+}
+
+// Books relies on this to tell the sides apart.
+TEST(HashIndexTest, DistinguishesHashesThatDifferInOneBitAtEverySize) {
+  constexpr std::uint32_t kHash = 0x1234'5678;
+  state::Store store;
+  HashIndex index{store, kMaxEntryCount};
+  const SeededHasher hasher{1};
+  store.open_layer();
+  index.insert_slot(kHash, 1);
+  const auto is_first_slot = [](Slot slot) { return slot == 1; };
+  for (Slot slot = 2; slot <= kMaxEntryCount; ++slot) {
+    ASSERT_EQ(index.find_slot(kNewestLayer, kHash, is_first_slot), 1);
+    for (unsigned bit = 0; bit < HashIndex::kHashBitCount; ++bit)
+      ASSERT_EQ(index.find_slot(kNewestLayer, kHash ^ (1U << bit), is_first_slot), kNoSlot) << "bit=" << bit;
+    index.insert_slot(hasher.hash_pair(slot, 0), slot);
+  }
+}
+
+TEST(DepositIdsTest, FindsExactlyTheAddedIdsOfFullAndPartialRuns) {
+  constexpr std::uint64_t kIdCount = 2'048;
+  std::vector<std::uint64_t> ids(kIdCount);
+  std::iota(ids.begin(), ids.end(), UINT64_MAX - (kIdCount - 1));
+  std::ranges::shuffle(ids, std::mt19937_64{1});
+  state::Store store;
+  DepositIds deposit_ids{store, kIdCount};
+  store.open_layer();
+  for (std::size_t count = 0; count <= kIdCount; ++count) {
+    for (std::size_t index = 0; index < kIdCount; ++index)
+      ASSERT_EQ(deposit_ids.is_duplicate(ids[index]), index < count) << "count=" << count << " index=" << index;
+    if (count < kIdCount) deposit_ids.add_id(ids[count]);
   }
 }
 
