@@ -10,7 +10,8 @@ namespace furrow::exchange {
 // of Withdraw and DepositOnce hold only events that every client decodes, and a bridge needs few pages of results.
 class BridgeRecords {
  public:
-  void begin_block() { records_.clear(); }
+  // It also frees the buffer, which a block of deposits makes large.
+  void begin_block() { records_ = std::vector<Event>{}; }
   void add_record(const Event& record) { records_.push_back(record); }
   void end_block(std::vector<Event>& events) const { events.insert(events.end(), records_.begin(), records_.end()); }
 

@@ -13,6 +13,8 @@ constexpr std::size_t kEventsPerBlockAction = 4;
 constexpr std::size_t kWindowsPerWakeup = 4;
 // A reused body keeps at most this much unused capacity, in actions.
 constexpr std::size_t kMaxSpareActionCount = 16;
+// A window keeps a buffer of at most this many events. The end of a block can need far more.
+constexpr std::size_t kMaxRetainedEventCount = 8'192;
 // In requests.
 constexpr std::size_t kPrefetchDistance = 16;
 
@@ -254,6 +256,7 @@ void BlockExecutor::record_window(Window& window) {
   window.requests = {};
   window.resolved_requests.clear();
   window.events.clear();
+  if (window.events.capacity() > kMaxRetainedEventCount) window.events.shrink_to_fit();
   window.receipts.clear();
 }
 

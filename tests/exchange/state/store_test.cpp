@@ -98,6 +98,32 @@ TEST(StoreTest, LargeDerivedRecordsFollowLayersThatSpanManyUndoBlocks) {
   }
 }
 
+TEST(StoreTest, ViewKeepsItsUndoImagesWhileUnusedOnesAreFreed) {
+  constexpr std::uint64_t kRecordCount = 500'000;  // Their images fill several huge pages.
+  Store store;
+  DerivedTable<std::uint64_t> table{store, kRecordCount};
+  const auto commit_value = [&](std::uint64_t value, std::uint64_t record_count) {
+    store.open_layer();
+    for (std::uint64_t index = 0; index < record_count; ++index) table.mutate(index) = value;
+    store.seal_layer();
+    store.promote_layer();
+  };
+  for (const std::uint64_t value : {1, 3}) {
+    commit_value(value, kRecordCount);
+    for (int count = 0; count < 2'000; ++count) commit_value(value, 1);
+    const View view = store.create_view();
+    commit_value(value + 1, kRecordCount);
+    for (int count = 0; count < 2'000; ++count) commit_value(0, 1);
+    for (std::uint64_t index = 0; index < kRecordCount; ++index) ASSERT_EQ(view.get(table, index), value);
+  }
+}
+
+TEST(StoreDeathTest, AbortsOnTheDiscardOfABaseLayer) {
+  Store store;
+  store.open_base_layer();
+  EXPECT_DEATH(store.discard_layer(), "the base layer cannot be discarded");
+}
+
 TEST(StoreDeathTest, AbortsOnAnIndexOutOfRangeOrAWriteOutsideALayer) {
   HashedStore state;
   EXPECT_DEATH(static_cast<void>(state.hashed.get(HashedStore::kCapacity)), "index=16777216 capacity=16777216");
