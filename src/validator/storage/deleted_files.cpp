@@ -47,6 +47,16 @@ void discard_lost_heights(const History& history, const SegmentDescription& segm
     std::ignore = history.read_block(height);
 }
 
+// The catalog then has the entries, which a read has rebuilt. The next start scans the segment and writes a new index.
+void remove_damaged_index(const Catalog& catalog, const SegmentDescription& segment) {
+  if (!segment.entries) return;
+  const auto index = catalog.read_index(segment.id);
+  if (index || index.error().error_number != 0) return;  // A failed system call does not show damage.
+  const std::string name = format_index_name(segment.id);
+  if (catalog.get_directory().file_system->remove_file(name))
+    log_message(LogLevel::warning, "removed the damaged {}; the next start writes a new one", name);
+}
+
 }  // namespace
 
 bool is_file_deleted(FileSystem& file_system, const std::string& name) {
@@ -70,6 +80,7 @@ Result<SegmentNumber> check_segment_files(const History& history, SegmentNumber 
         return make_error("segment {} was deleted, replaced or truncated while it was in use", format_segment_name(id));
     } else if (id.number >= first_segment && checked_count < kMaxCheckedSegmentCount) {
       discard_lost_heights(history, segment);
+      remove_damaged_index(catalog, segment);
       if (++checked_count == kMaxCheckedSegmentCount) next_segment = id.number + 1;
     }
   }

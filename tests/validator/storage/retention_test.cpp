@@ -151,6 +151,30 @@ TEST_F(RetentionTest, SegmentsWhoseIndexFilesWereDeletedArePruned) {
   EXPECT_FALSE(node->get_history()->read_block({40}));
 }
 
+TEST_F(RetentionTest, IndexFileWithDamagedEntriesIsWrittenAgain) {
+  options.storage.min_compaction_gain_percent = 100;
+  restart_node();
+  store_commits(std::span{chain.commits}.first(30));
+  restart_node();
+  auto image = disk.copy_image();
+  const std::string name = list_file_names(image, ".log.index").front();
+  const auto is_index_intact = [&] {
+    const Catalog catalog{{disk.open_file_system(), chain.network.chain.get_id()}};
+    return catalog.read_index(*parse_segment_name(name.substr(0, name.rfind('.')))).has_value();
+  };
+  image.at(name).back() ^= 1U;
+  restart_from_image(image);
+  ASSERT_FALSE(is_index_intact());
+  ASSERT_TRUE(node->get_history()->read_block({1}));
+  node->run_for(10s);
+  store_commits(std::span{chain.commits}.subspan(30));
+  node->run_for(10s);
+  restart_node();
+  node->run_for(10s);
+  EXPECT_TRUE(is_index_intact());
+  EXPECT_EQ(find_difference(chain.list_blocks()), "");
+}
+
 TEST_F(RetentionTest, SegmentWithOnlyTheBatchesOfARecentBlockIsKept) {
   options.storage.retention_age_s = 1000;
   restart_node();
