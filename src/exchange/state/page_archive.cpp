@@ -30,15 +30,12 @@ bool PageArchive::try_read_version(PageIndex page, LayerNumber layer, PageSpan o
 }
 
 // A version is saved before its entries are released, which changes the epoch.
-void PageArchive::read_pages(PageIndex first_page, LayerNumber layer, std::span<std::byte> output) const {
+void PageArchive::read_page(PageIndex page, LayerNumber layer, PageSpan output) const {
   const std::shared_lock lock{mutex_};
-  for (PageIndex page = first_page; !output.empty();) {
+  for (bool is_read = false; !is_read;) {
     const std::uint64_t epoch = log_.get_epoch();
-    if (try_read_version(page, layer, output.first<kPageSize>()) ||
-        log_.try_read_lines(page, layer, PageLog::kAllLines, output.first<kPageSize>(), epoch)) {
-      output = output.subspan(kPageSize);
-      ++page;
-    }
+    is_read =
+        try_read_version(page, layer, output) || log_.try_read_lines(page, layer, PageLog::kAllLines, output, epoch);
   }
 }
 

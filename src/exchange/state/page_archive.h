@@ -16,8 +16,8 @@ class PageArchive {
   // `log` outlives this object.
   explicit PageArchive(const PageLog& log);
 
-  // Any thread. Copies consecutive pages as of `layer`, which the archive has or the undo log covers.
-  void read_pages(PageIndex first_page, LayerNumber layer, std::span<std::byte> output) const;
+  // Any thread. Copies a page as of `layer`, which the archive has or the undo log covers.
+  void read_page(PageIndex page, LayerNumber layer, PageSpan output) const;
 
   // One thread at a time. The two methods that return a bool fail rather than wait for a reader.
 

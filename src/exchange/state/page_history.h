@@ -19,10 +19,8 @@ struct PagePin {
   std::shared_ptr<const HashedPages> pages;
   LayerNumber layer = 0;
 
-  // Any thread. Copies consecutive pages.
-  void read_pages(PageIndex first_page, std::span<std::byte> output) const {
-    pages->archive.read_pages(first_page, layer, output);
-  }
+  // Any thread.
+  void read_page(PageIndex page, PageSpan output) const { pages->archive.read_page(page, layer, output); }
 };
 using SharedPagePin = std::shared_ptr<const PagePin>;
 

@@ -62,6 +62,10 @@ class PageLog {
   // Fails if the page has changed meanwhile, or if any entry has been released since get_epoch() returned `epoch`.
   [[nodiscard]] bool try_read_lines(PageIndex page, LayerNumber layer, unsigned line_mask, PageSpan output,
                                     std::uint64_t epoch) const;
+  // Returns whether a layer after `layer` has written the page and has not been discarded.
+  [[nodiscard]] bool is_written_after(PageIndex page, LayerNumber layer) const {
+    return get_layer(std::atomic_ref{get_links()[page]}.load(std::memory_order_acquire)) > layer;
+  }
   [[nodiscard]] std::uint64_t get_epoch() const { return epoch_.load(std::memory_order_acquire); }
   void prefetch_page(PageIndex page) const {
     prefetch_bytes<1>(get_links() + page);

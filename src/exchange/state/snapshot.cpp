@@ -77,18 +77,26 @@ Result<SnapshotManifest> verify_manifest(ByteView encoded_manifest, const Hash& 
 }
 
 Bytes read_chunk(const PagePin& hashed_pin, std::uint32_t position, const PagePin* base_pin) {
-  constexpr PageIndex kPagesPerRead = 16;
-  alignas(kCacheLineSize) std::array<std::byte, kPagesPerRead * kPageSize> pages;
-  alignas(kCacheLineSize) std::array<std::byte, kPagesPerRead * kPageSize> base_pages{};
+  constexpr std::size_t kPrefetchDistance = 8;
+  const PageLog& log = hashed_pin.pages->log;
+  const PageIndex first_page = position * kPagesPerChunk;
+  // The links show which pages can differ, unless a restore has replaced the store since the base.
+  const bool is_base_of_other_store = base_pin != nullptr && base_pin->pages != hashed_pin.pages;
+  const LayerNumber common_layer = base_pin == nullptr ? 0 : std::min(base_pin->layer, hashed_pin.layer);
+  std::vector<PageIndex> pages;
+  for (PageIndex page = first_page; page < first_page + kPagesPerChunk; ++page) {
+    if (is_base_of_other_store || log.is_written_after(page, common_layer)) pages.push_back(page);
+  }
+  alignas(kCacheLineSize) std::array<std::byte, kPageSize> content;
+  alignas(kCacheLineSize) std::array<std::byte, kPageSize> base_content{};
   Writer writer;
-  for (PageIndex first_offset = 0; first_offset < kPagesPerChunk; first_offset += kPagesPerRead) {
-    hashed_pin.read_pages((position * kPagesPerChunk) + first_offset, pages);
-    if (base_pin != nullptr) base_pin->read_pages((position * kPagesPerChunk) + first_offset, base_pages);
-    for (PageIndex index = 0; index < kPagesPerRead; ++index) {
-      if (std::memcmp(&pages[index * kPageSize], &base_pages[index * kPageSize], kPageSize) == 0) continue;
-      writer.write_varint(first_offset + index);
-      write_packed_page(writer, &pages[index * kPageSize], &base_pages[index * kPageSize]);
-    }
+  for (std::size_t index = 0; index < pages.size(); ++index) {
+    log.prefetch_page(pages[std::min(index + kPrefetchDistance, pages.size() - 1)]);
+    hashed_pin.read_page(pages[index], content);
+    if (base_pin != nullptr) base_pin->read_page(pages[index], base_content);
+    if (std::memcmp(content.data(), base_content.data(), kPageSize) == 0) continue;
+    writer.write_varint(pages[index] - first_page);
+    write_packed_page(writer, content.data(), base_content.data());
   }
   return writer.take_bytes();
 }

@@ -30,7 +30,7 @@ Multiproof StateTree::prove_pages(const PagePin& hashed_pin, std::span<const Pag
   proof.pages.reserve(indexes.size());
   for (const PageIndex index : indexes) {
     proof.pages.push_back({index, Bytes(kPageSize)});
-    hashed_pin.read_pages(index, std::as_writable_bytes(std::span{proof.pages.back().data}));
+    hashed_pin.read_page(index, PageSpan{std::as_writable_bytes(std::span{proof.pages.back().data})});
   }
   std::vector<std::uint32_t> children{indexes.begin(), indexes.end()};
   std::vector<std::uint32_t> parents;

@@ -44,6 +44,35 @@ TEST_F(SnapshotTest, RestoresHashedTablesFromChunksInReverseOrder) {
   }
 }
 
+TEST_F(SnapshotTest, DeltaDoesNotDependOnLaterLayersOrOnTheStoreOfItsBase) {
+  const auto commit_changes = [](HashedStore& state, const Model& changes) {
+    state.add_layer(changes);
+    state.store.promote_layer();
+    return state.store.create_view().get_hashed_pin();
+  };
+  const SharedPagePin base_pin = source_.store.create_view().get_hashed_pin();
+  const SharedPagePin pin = commit_changes(source_, {{1, 2}, {model_.begin()->first, 0}, {70'000, 5}});
+  const ChunkDescriptor descriptor = source_.hasher.get_manifest().chunks[0];
+  const Bytes delta = read_chunk(*pin, 0, base_pin.get());
+  commit_changes(source_, {{1, 3}, {80'000, 6}});
+  source_.add_layer({{70'000, 7}, {90'000, 8}});
+  source_.store.discard_layer();
+  source_.store.collect_garbage();
+  EXPECT_EQ(read_chunk(*pin, 0, base_pin.get()), delta);
+
+  // This base has a page that the source has never written, and a higher layer number.
+  HashedStore other;
+  for (int count = 0; count < 5; ++count) commit_changes(other, {});
+  const SharedPagePin other_pin = commit_changes(other, {{100'000, 9}});
+  for (const SharedPagePin& base : {base_pin, other_pin}) {
+    Bytes chunk = read_chunk(*base, 0);
+    std::ranges::copy(read_chunk(*pin, 0, base.get()), std::back_inserter(chunk));
+    HashedStore target;
+    target.store.open_layer();
+    EXPECT_TRUE(restore_chunk(target.store, descriptor, chunk));
+  }
+}
+
 TEST_F(SnapshotTest, ManifestDoesNotDependOnDiscardedLayers) {
   source_.add_layer({{9'000'000, 3}});
   source_.store.discard_layer();

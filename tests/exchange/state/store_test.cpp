@@ -18,7 +18,7 @@ constexpr std::uint64_t kRecordsPerPage = HashedTable<std::uint64_t>::kRecordsPe
 // For the first table of a store.
 std::uint64_t read_pinned_record(const PagePin& pin, std::uint64_t index) {
   std::array<std::uint64_t, kRecordsPerPage> records{};
-  pin.read_pages(static_cast<PageIndex>(index / kRecordsPerPage), std::as_writable_bytes(std::span{records}));
+  pin.read_page(static_cast<PageIndex>(index / kRecordsPerPage), std::as_writable_bytes(std::span{records}));
   return records[index % kRecordsPerPage];
 }
 
