@@ -17,7 +17,7 @@ TreeEntry make_queue_entry(UnixTimeMs deadline_ms, AccountId id) {
 Accounts::Accounts(state::Store& store, const ExchangeLimits& limits, const SeededHasher& hasher)
     : hasher_{hasher},
       accounts_{store, limits.max_accounts, kAccountTable.first_page},
-      owner_keys_{store, limits.max_accounts},
+      owner_keys_{store, limits.max_accounts, hasher},
       trade_keys_{store, limits.max_accounts, kTradeKeyTable.first_page},
       owner_index_{store, limits.max_accounts},
       trade_key_index_{store, limits.max_accounts},

@@ -7,14 +7,14 @@
 
 namespace furrow::exchange {
 
-OwnerKeys::OwnerKeys(state::Store& store, std::uint32_t capacity, unsigned prefix_bit_count)
+OwnerKeys::OwnerKeys(state::Store& store, std::uint32_t capacity, const SeededHasher& hasher, unsigned prefix_bit_count)
     : HashedPool<OwnerKey>{store, capacity, kOwnerKeyTable.first_page, kOwnerKeyPoolTable.first_page},
+      hasher_{hasher},
       prefix_bit_count_{prefix_bit_count},
       index_{store, 1, capacity} {}
 
-TreeEntry OwnerKeys::make_entry(const Hash& digest, Slot slot) const {
-  const std::uint64_t inverted_prefix = ~boost::endian::load_big_u64(digest.data()) >> (64 - prefix_bit_count_);
-  return {static_cast<std::uint32_t>(inverted_prefix >> 32U), (inverted_prefix << 32U) | slot, slot};
+std::uint64_t OwnerKeys::compute_rank(const Hash& digest) const {
+  return ~boost::endian::load_big_u64(digest.data()) >> (64 - prefix_bit_count_);
 }
 
 Slot OwnerKeys::add_key(const PublicKey& key) {
@@ -22,7 +22,7 @@ Slot OwnerKeys::add_key(const PublicKey& key) {
   const Slot slot = allocate_slot();
   const Slot next_slot = std::exchange(mutate(find_preceding_slot(kNewestLayer, digest)).next_slot, slot);
   mutate(slot) = {key, next_slot, 1};
-  index_.insert_entry(0, make_entry(digest, slot));
+  if (is_sampled(slot)) index_.insert_entry(0, make_entry(compute_rank(digest), slot));
   return slot;
 }
 
@@ -35,16 +35,19 @@ void OwnerKeys::link_subaccount(Slot parent_slot, Slot slot) {
 void OwnerKeys::rebuild_index() {
   // load_entries() enumerates twice, which would double the hashing.
   std::vector<TreeEntry> entries;
-  entries.reserve(get_used_count());
   // No key is ever removed, so the slots are consecutive.
-  for (PrefetchBatch<ByteView> keys; entries.size() < get_used_count(); keys.clear()) {
-    while (keys.size() < std::min(kPrefetchActionCount, get_used_count() - entries.size()))
-      keys.push_back(get(entries.size() + keys.size() + 1).key.get_view());
+  for (Slot slot = 1; slot <= get_used_count(); ++slot) {
+    if (is_sampled(slot)) entries.push_back(make_entry(0, slot));
+  }
+  for_each_batch(std::span{entries}, [&](std::span<TreeEntry> batch) {
+    prefetch_reads(*this, batch, &TreeEntry::get_slot);
+    PrefetchBatch<ByteView> keys;
+    for (const TreeEntry entry : batch) keys.push_back(get(entry.get_slot()).key.get_view());
     std::array<Hash, kPrefetchActionCount> digests;
     crypto::compute_sha256_many({keys.data(), keys.size()}, std::span{digests}.first(keys.size()));
-    for (const Hash& digest : std::span{digests}.first(keys.size()))
-      entries.push_back(make_entry(digest, static_cast<Slot>(entries.size() + 1)));
-  }
+    for (std::size_t index = 0; index < batch.size(); ++index)
+      batch[index] = make_entry(compute_rank(digests[index]), batch[index].get_slot());
+  });
   index_.load_entries([&](const auto& add) {
     for (const TreeEntry entry : entries) add(0, entry);
   });

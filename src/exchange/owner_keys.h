@@ -2,6 +2,7 @@
 
 #include "crypto/sha256.h"
 #include "exchange/forest.h"
+#include "exchange/hash_index.h"
 #include "exchange_api/subaccounts.h"
 
 namespace furrow::exchange {
@@ -25,10 +26,13 @@ bool try_visit_subaccounts(Slot slot, const Reader& read_record, const Visitor& 
 }
 
 // The hashed list of owner keys, and a derived index that finds a position in it.
+//
+// The index holds a random sample of the keys, and a search follows the list from there. The sample depends on a local
+// secret, so nobody can arrange a long run of keys outside it.
 class OwnerKeys : public HashedPool<OwnerKey> {
  public:
   // The index holds the first `prefix_bit_count` bits of each digest. A test shortens them to get collisions.
-  OwnerKeys(state::Store& store, std::uint32_t capacity, unsigned prefix_bit_count = 63);
+  OwnerKeys(state::Store& store, std::uint32_t capacity, const SeededHasher& hasher, unsigned prefix_bit_count = 63);
 
   // `key` is not in the list.
   [[nodiscard]] Slot add_key(const PublicKey& key);
@@ -43,26 +47,34 @@ class OwnerKeys : public HashedPool<OwnerKey> {
   // Returns the slot with the highest digest below `digest`, or slot 0.
   template <typename Source>
   [[nodiscard]] Slot find_preceding_slot(const Source& source, const Hash& digest) const {
-    Slot preceding_slot = kNoSlot;
-    Hash preceding_digest;
-    index_.visit_entries(source, 0, make_entry(digest), [&](TreeEntry entry) {
-      if (preceding_slot != kNoSlot && entry != make_entry(preceding_digest, entry.get_slot())) return false;
-      const Hash other_digest = compute_key_digest(source.get(*this, entry.get_slot()).key);
-      if (other_digest < digest && other_digest >= preceding_digest) {
-        preceding_slot = entry.get_slot();
-        preceding_digest = other_digest;
-      }
-      return true;
+    Slot slot = kNoSlot;
+    index_.visit_entries(source, 0, make_entry(compute_rank(digest) + 1, kNoSlot), [&](TreeEntry entry) {
+      slot = entry.get_slot();
+      return false;
     });
-    return preceding_slot;
+    for (Slot next_slot = source.get(*this, slot).next_slot; next_slot != kNoSlot;) {
+      const OwnerKey& record = source.get(*this, next_slot);
+      prefetch_for_read(record.next_slot);
+      if (compute_key_digest(record.key) >= digest) break;
+      slot = std::exchange(next_slot, record.next_slot);
+    }
+    return slot;
   }
 
   void rebuild_index();
 
  private:
-  // Orders by descending prefix, because a Forest is visited only forwards, and then by slot.
-  [[nodiscard]] TreeEntry make_entry(const Hash& digest, Slot slot = kNoSlot) const;
+  static constexpr std::uint32_t kKeysPerSample = 4;
 
+  [[nodiscard]] bool is_sampled(Slot slot) const { return hasher_.hash_pair(slot, 0) % kKeysPerSample == 0; }
+  // Orders by descending prefix, because a Forest is visited only forwards. The result is below 2^63.
+  [[nodiscard]] std::uint64_t compute_rank(const Hash& digest) const;
+  // Orders by rank, and then by slot.
+  [[nodiscard]] static TreeEntry make_entry(std::uint64_t rank, Slot slot) {
+    return {static_cast<std::uint32_t>(rank >> 32U), (rank << 32U) | slot, slot};
+  }
+
+  SeededHasher hasher_;
   unsigned prefix_bit_count_;
   Forest index_;
 };

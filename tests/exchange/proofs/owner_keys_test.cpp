@@ -10,7 +10,7 @@ namespace {
 TEST(OwnerKeysTest, ListIsSortedByDigestEvenIfIndexedPrefixesCollide) {
   for (const unsigned prefix_bit_count : {1, 4, 63}) {
     state::Store store;
-    OwnerKeys keys{store, 1'000, prefix_bit_count};
+    OwnerKeys keys{store, 1'000, SeededHasher{prefix_bit_count}, prefix_bit_count};
     store.open_layer();
     std::map<Hash, Slot> slots;
     for (std::uint8_t number = 0; number < 200; ++number) {
