@@ -118,10 +118,7 @@ class HistoryQuery {
     json::Object page;
     for (std::string cursor; rows.size() < arguments_.limit;) {
       const std::size_t limit = std::min<std::size_t>(arguments_.limit - rows.size(), kMaxPageLimit);
-      const auto previous_height =
-          cursor.empty() ? std::nullopt : std::optional{read_member<Height>(page["height"], "")};
-      page = fetch_page(path, fmt::format("&limit={}{}{}{}", limit, format_market(), format_times(), cursor),
-                        previous_height);
+      page = fetch_page(path, fmt::format("&limit={}{}{}{}", limit, format_market(), format_times(), cursor), page);
       const json::Array& page_rows = get_rows(page, table);
       rows.insert(rows.end(), page_rows.begin(), page_rows.end());
       const auto next_cursor = read_member<std::optional<std::string>>(page["next_cursor"], "");
@@ -149,9 +146,11 @@ class HistoryQuery {
 
   // Returns the answer of the first endpoint that has one. Only a first page waits for the node to poll its peers.
   [[nodiscard]] json::Object fetch_page(const std::string& path, const std::string& parameters,
-                                        std::optional<Height> previous_height = std::nullopt) const {
-    const std::string target = fmt::format("{}?latest={}&allow_stalled=true&min_height={}{}", path, !previous_height,
-                                           previous_height.value_or(Height{arguments_.min_height}), parameters);
+                                        const json::Object& previous_page = {}) const {
+    const bool is_first = previous_page.empty();
+    const Height min_height = is_first ? Height{arguments_.min_height} : read_member<Height>(previous_page, "/height");
+    const std::string target =
+        fmt::format("{}?latest={}&allow_stalled=true&min_height={}{}", path, is_first, min_height, parameters);
     std::vector<std::string> failures;
     for (const client::Endpoint& endpoint : cluster_.endpoints) {
       const auto chain_id = client::read_field<Hash>(client::fetch_json(endpoint, "/v1/status"), "/chain_id");
