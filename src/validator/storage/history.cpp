@@ -147,6 +147,19 @@ Result<StoredCommit> History::read_commit(Height height) const {
                                               [&](const LocatedEntry& located) { return read_commit_record(located); });
 }
 
+Result<History::SharedCommit> History::read_cached_commit(Height height) const {
+  const auto read_copy = [&](const LocatedEntry& located) -> Result<SharedCommit> {
+    if (auto cached = cached_commits_.find_value(located)) return *std::move(cached);
+    Result<StoredCommit> record = read_commit_record(located);
+    if (!record) return record.error();
+    auto commit = std::make_shared<const StoredCommit>(*std::move(record));
+    if (!commit->is_archived() && commit->headers.size() >= kMinCachedCommitBlockCount)
+      cached_commits_.add_value(located, commit);
+    return commit;
+  };
+  return read_first_intact_copy<SharedCommit>(EntryKind::commit, height, read_copy);
+}
+
 std::optional<StoredCommit> History::read_last_commit() const {
   for (Height height; (height = get_view()->get_last_height(EntryKind::commit)) != Height{};) {
     if (auto commit = read_commit(height)) return std::move(*commit);
@@ -266,13 +279,13 @@ Result<FinalityProof> History::read_finality(Height height) const {
 
 Result<ProvenResults> History::read_results(Height height) const {
   height = std::max(height, Height{1});
-  const auto commit = read_commit(height);
+  const auto commit = read_cached_commit(height);
   if (!commit) return commit.error();
-  const ExecutionHeader& header = commit->get_headers_from(height).front();
+  const ExecutionHeader& header = (*commit)->get_headers_from(height).front();
   std::size_t decoded_bytes = 0;
   auto results = read_block_results(header, &decoded_bytes);
   if (!results) return results.error();
-  return ProvenResults{header, make_finality_proof(*commit, height), std::move(*results), decoded_bytes};
+  return ProvenResults{header, make_finality_proof(**commit, height), std::move(*results), decoded_bytes};
 }
 
 Result<SharedResults> History::read_block_results(const ExecutionHeader& header, std::size_t* decoded_bytes) const {

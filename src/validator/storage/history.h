@@ -68,10 +68,15 @@ class History final : public CommittedHistory {
   [[nodiscard]] Catalog::View get_view() const { return catalog_->get_view(); }
 
  private:
+  using SharedCommit = std::shared_ptr<const StoredCommit>;
   using SharedRun = std::shared_ptr<const DecodedRun>;
   // Each holds at most kMaxArchivedRunBytes of batches and results.
   static constexpr std::size_t kMaxCachedRuns = 4;
+  // A catch-up logs commits of hundreds of blocks, and reading the results of each would decode all of them.
+  static constexpr std::size_t kMinCachedCommitBlockCount = 32;
+  static constexpr std::size_t kMaxCachedCommits = 2;
 
+  [[nodiscard]] Result<SharedCommit> read_cached_commit(Height height) const;
   [[nodiscard]] Result<SharedRun> read_run(BatchLocation location, std::size_t* decoded_bytes = nullptr) const;
   [[nodiscard]] Result<ResultPages> read_result_pages(const LocatedEntry& located, Height height,
                                                       std::size_t* decoded_bytes) const;
@@ -87,6 +92,7 @@ class History final : public CommittedHistory {
   std::shared_ptr<Catalog> catalog_;
   mutable ReadCache<SegmentNumber, SegmentEntries> cached_indexes_{kMaxCachedIndexes};
   mutable ReadCache<BatchLocation, SharedRun> cached_runs_{kMaxCachedRuns};
+  mutable ReadCache<LocatedEntry, SharedCommit> cached_commits_{kMaxCachedCommits};
 };
 
 }  // namespace furrow::storage
