@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "gateway/transport/frame_json.h"
@@ -65,6 +67,22 @@ TEST_F(MarketDataTest, CandlesAndTickersEqualTheTradesAcrossMergedRunsAndUnindex
   EXPECT_EQ(tickers.get_field("/tickers/1/last_price"), fmt::to_string(trades.back().second.value));
 }
 
+// Expected to fail: a known issue. The bound is that the tickers are complete 3 s after the load.
+TEST_F(MarketDataTest, TickersStayCompleteUnderHeavyLoad) {
+  constexpr std::uint64_t kBlockCount = 48;
+  std::vector<Event> events(80'000, make_placed(kTrader, 1));  // About 1 MiB.
+  events.push_back(make_fill(1));
+  for (std::uint64_t index = 0; index < kBlockCount; ++index) validator.commit_block({{{}, events}});
+  const std::string path = fmt::format("/v1/tickers?min_height={}", kBlockCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fetch_field(path, "is_complete"), true), "is_complete");
+
+  validator.advance_block_time(2'000);
+  validator.update_index();
+  const TestResponse tickers = send_get(port, path);
+  EXPECT_EQ(tickers.get_field("/is_complete"), "true");
+  EXPECT_EQ(tickers.get_field("/tickers/0/trade_count_24h"), fmt::to_string(kBlockCount));
+}
+
 TEST(CandleFrameTest, IntervalThatIsNotTextIsRefused) {
   const CandleStream stream{.interval = "\xc9"};
   for (const ClientFrame& frame : {ClientFrame{SubscribeFrame{stream}}, ClientFrame{UnsubscribeFrame{stream}}}) {
@@ -83,6 +101,15 @@ TEST_F(MarketDataTest, MissingHistoryIsReportedAndGivesNoPartialCandle) {
   EXPECT_THAT(send_get(port, "/v1/markets/0/candles").body, HasSubstr(R"("is_complete":false,"candles":[])"));
   EXPECT_EQ(fetch_field("/v1/tickers", "is_complete"), false);
   EXPECT_EQ(list_rows("ledger?", "entries", "height"), "2:2 history_unavailable");
+}
+
+TEST_F(MarketDataTest, BlocksThatTheIndexLacksLeaveAPageItsRows) {
+  validator.commit_block({{{}, {exchange::Deposited{0, {kTrader}, 7}}}});
+  validator.update_index();
+  for (int index = 0; index < 200; ++index) validator.append_block({});
+  validator.announce_commit();
+  const TestResponse page = send_get(port, fmt::format("/v1/accounts/{}/ledger?min_height=202", trader_key));
+  EXPECT_EQ(page.get_field("/entries/0/amount"), "7");
 }
 
 TEST_F(MarketDataTest, LedgerHasInsurancePaymentsAndFundingFollowsThePosition) {

@@ -41,9 +41,10 @@ RefusalOr<AccountHistory> AccountHistory::open_page(const QuerySource& source, e
 Result<const AccountBlock*> AccountHistory::read_block(Height height) {
   if (const auto cached = blocks_.find(height); cached != blocks_.end()) return &cached->second;
   if (budget_.is_exhausted()) return report_read_limit(height);
-  const Result<ProvenResults> results = source_->results->read_results(height);
+  const std::optional<ProvenResults> recent = source_->results->get_history().find_block(height);
+  const Result<ProvenResults> results = recent ? *recent : source_->results->read_results(height);
   if (!results) return results.error();
-  budget_.charge_block(*results, ReadBudget::kMaxBlockCostBytes);
+  recent ? budget_.charge_recent_block(*recent) : budget_.charge_block(*results, ReadBudget::kMaxBlockCostBytes);
   AccountBlock& block = blocks_[height];
   if (results->header.height != height) return &block;
   block = {results->header, results->results,

@@ -29,6 +29,10 @@ class ReadBudget {
     charge_bytes(std::min(max_bytes,
                           kReadOverheadBytes + block.results->pages.bytes.size() + (block.decoded_archive_bytes / 2)));
   }
+  // A block in memory is only filtered. Every search reads those of the last second, which the index lacks.
+  void charge_recent_block(const ProvenResults& block) {
+    charge_bytes(std::min(kMaxBlockCostBytes, block.results->pages.bytes.size() / 4));
+  }
   [[nodiscard]] std::size_t get_used_bytes() const { return used_bytes_; }
   [[nodiscard]] bool is_exhausted() const { return used_bytes_ >= limit_bytes_; }
 
