@@ -137,6 +137,20 @@ TEST_F(StreamHubTest, SingleOvertakenBookSubscriberGetsAFrameForEachBlock) {
   EXPECT_EQ(subscriber->frames.size(), 1 + kBlockCount);
 }
 
+TEST_F(StreamHubTest, ScanJobWithoutWorkNeedsNoWorker) {
+  using Work = std::function<int()>;
+  std::vector<int> results;
+  environment.scans.pause_jobs();
+  for (int index = 0; index <= 100; ++index) {
+    environment.scans.queue_job(
+        client->get_share(), [index] { return index < 100 ? Work{} : [index] { return index; }; },
+        [&](int result) { results.push_back(result); });
+  }
+  environment.scans.resume_jobs();
+  EXPECT_EQ(pool.get_context().poll(), 2);  // The last job's work and its completion.
+  EXPECT_THAT(results, ElementsAre(100));
+}
+
 TEST_F(StreamHubTest, ResumesFromTheLogOnlyIfItHasTheStreamsContent) {
   add_book_subscribers(1);
   commit_while_busy(10);

@@ -17,8 +17,15 @@ class BookSums {
   [[nodiscard]] Sum get_sum(BlockLog& log, std::uint64_t sequence, const StreamPosition& position);
 
  private:
-  std::uint64_t log_end_sequence_ = 0;                                        // When the cached sums were built.
-  boost::unordered_flat_map<std::pair<StreamKey, std::uint64_t>, Sum> sums_;  // By book and cursor.
+  struct CachedSum {
+    Sum sum;
+    std::uint64_t max_log_end_sequence = 0;  // With a longer log, the sum is built again.
+  };
+
+  [[nodiscard]] static CachedSum build_sum(BlockLog& log, std::uint64_t sequence, const StreamPosition& position);
+
+  std::uint64_t log_end_sequence_ = 0;                                              // At the last call.
+  boost::unordered_flat_map<std::pair<StreamKey, std::uint64_t>, CachedSum> sums_;  // By book and cursor.
 };
 
 }  // namespace furrow::gateway

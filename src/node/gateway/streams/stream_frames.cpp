@@ -8,6 +8,8 @@ namespace {
 // The proofs in the cached frames of a block hold at most this many times its result pages, and this much more.
 constexpr std::size_t kMaxCachedCopyCount = 4;
 constexpr std::size_t kExtraCachedBytes = 32 * kKibibyte;
+// Each slice costs every receiver a turn of the I/O thread, and a sum grows far less than its blocks.
+constexpr std::size_t kSummedSliceBytes = 8 * ReadBudget::kSliceBytes;
 
 // A subscription without content in `block` gets a frame only if `is_last`, to report its new cursor.
 // Returns the frame's size, or 0.
@@ -23,9 +25,9 @@ std::size_t advance_catch_up(StreamBlock& block, bool is_last, CatchUp& catch_up
 }
 
 // Gives each summed catch-up one frame up to the last of `blocks`. Equal positions share it.
-void advance_summed_catch_ups(std::span<StreamBlock> blocks, std::span<CatchUp> catch_ups, ReadBudget& shared_budget) {
-  if (blocks.empty()) return;
-  const ExecutionHeader& header = blocks.back().get_header();
+void advance_summed_catch_ups(const std::map<Height, StreamContents>& blocks, StreamBlock& last_block,
+                              std::span<CatchUp> catch_ups, ReadBudget& shared_budget) {
+  const ExecutionHeader& header = last_block.get_header();
   boost::unordered_flat_map<std::pair<StreamKey, std::uint64_t>, SharedFrame> sums;
   for (CatchUp& catch_up : catch_ups) {
     StreamPosition& position = catch_up.position;
@@ -34,9 +36,9 @@ void advance_summed_catch_ups(std::span<StreamBlock> blocks, std::span<CatchUp> 
     if (!sum) {
       if (&catch_up != &catch_ups.front() && shared_budget.is_exhausted()) continue;
       StreamFrame frame{position.stream, position.cursor, header.height, header.time_ms};
-      for (const StreamBlock& block : blocks) {
-        const auto content = block.get_contents().find(position.key);
-        if (block.get_header().height < position.cursor || content == block.get_contents().end()) continue;
+      for (const auto& [height, contents] : blocks) {
+        const auto content = contents.find(position.key);
+        if (height < position.cursor || content == contents.end()) continue;
         std::ranges::copy(content->second.book_changes, std::back_inserter(frame.book_changes));
       }
       shared_budget.charge_bytes(std::span{frame.book_changes}.size_bytes());
@@ -44,7 +46,7 @@ void advance_summed_catch_ups(std::span<StreamBlock> blocks, std::span<CatchUp> 
       sum = std::make_shared<OutgoingFrame>(std::move(frame));
     }
     catch_up.frames.emplace_back(sum)->get_encoding(catch_up.format);
-    catch_up.first_finality = catch_up.last_finality = blocks.back().get_finality_frame();
+    catch_up.first_finality = catch_up.last_finality = last_block.get_finality_frame();
     position.cursor = header.height + 1;
   }
 }
@@ -138,11 +140,12 @@ void read_history_slice(ResultsReader& reader, Height last_height, std::span<Cat
   StreamKeySet keys;
   for (const CatchUp& catch_up : catch_ups) keys.insert(catch_up.position.key);
   CatchUp& owner = catch_ups.front();
-  ReadBudget budget;
+  ReadBudget budget{owner.is_summed ? kSummedSliceBytes : ReadBudget::kSliceBytes};
   ReadBudget shared_budget;
   boost::unordered_flat_map<const void*, std::size_t> connection_bytes;
   const bool has_sums = std::ranges::any_of(catch_ups, &CatchUp::is_summed);
-  std::vector<StreamBlock> summed_blocks;
+  std::map<Height, StreamContents> summed_blocks;
+  std::optional<StreamBlock> last_block;
   bool has_receiver = true;
   for (Height height = owner.position.cursor; height <= last_height && !budget.is_exhausted() && has_receiver;) {
     height = find_next_height(reader.get_index(), keys, height, last_height, budget);
@@ -154,7 +157,7 @@ void read_history_slice(ResultsReader& reader, Height last_height, std::span<Cat
     budget.charge_block(*results);
     height = results->header.height + 1;
     const bool is_last = height > last_height || budget.is_exhausted();
-    StreamBlock block{*results, filter_events(results->results->pages, keys)};
+    StreamBlock& block = last_block.emplace(*results, filter_events(results->results->pages, keys));
     has_receiver = has_sums;
     for (CatchUp& catch_up : catch_ups) {
       if (catch_up.is_summed) continue;
@@ -165,9 +168,9 @@ void read_history_slice(ResultsReader& reader, Height last_height, std::span<Cat
       if (&catch_up != &owner) shared_budget.charge_bytes(size_bytes);
       has_receiver = has_receiver || frame_bytes < catch_up.max_frame_bytes;
     }
-    if (has_sums) summed_blocks.push_back(std::move(block));
+    if (has_sums) summed_blocks.emplace(block.get_header().height, block.get_contents());
   }
-  advance_summed_catch_ups(summed_blocks, catch_ups, shared_budget);
+  if (last_block) advance_summed_catch_ups(summed_blocks, *last_block, catch_ups, shared_budget);
 }
 
 }  // namespace furrow::gateway

@@ -64,7 +64,7 @@ struct CatchUp {
   SharedFrame last_finality;
 };
 
-// Reads for one ReadBudget from the cursor of the first of `catch_ups` towards `last_height`, which has a block. The
+// Reads a bounded slice from the cursor of the first of `catch_ups` towards `last_height`, which has a block. The
 // others, whose cursors are not lower, advance too. Each connection's frames end with the one that reaches
 // `max_frame_bytes`, and those of the others together are limited too. Blocks on the disk.
 void read_history_slice(ResultsReader& reader, Height last_height, std::span<CatchUp> catch_ups);

@@ -8,7 +8,7 @@ constexpr std::size_t kMaxSubscriptionsPerScan = 1'024;
 constexpr std::size_t kMaxUnsentScanCount = 16;
 // While this many other connections wait for a scan, a book stream gets one frame for all blocks of a scan.
 constexpr std::size_t kBusyConnectionCount = 16;
-// No ReadBudget covers more heights.
+// A scan that is not summed covers no more heights.
 constexpr std::uint64_t kMaxScanHeightCount = 256;
 
 // One scan's frames must leave a connection far below its output limit.
@@ -55,7 +55,7 @@ std::vector<SharedSubscription> StreamScanner::take_subscriptions(Subscriber& su
 void StreamScanner::queue_scan(const std::shared_ptr<Subscriber>& subscriber) {
   if (!queued_subscribers_.insert(subscriber.get()).second) return;
   const auto subscriptions = std::make_shared<std::vector<SharedSubscription>>();
-  auto make_work = [this, subscriber, subscriptions] {
+  auto make_work = [this, subscriber, subscriptions]() -> std::function<std::vector<CatchUp>()> {
     queued_subscribers_.erase(subscriber.get());
     if (const SharedClient& client = subscriber->get_client(); client->is_drained()) {
       *subscriptions = take_subscriptions(*subscriber);
@@ -65,6 +65,8 @@ void StreamScanner::queue_scan(const std::shared_ptr<Subscriber>& subscriber) {
         queue_scan(subscriber);
       });
     }
+    // After a mass resume, the scans of other connections have served most of those that wait.
+    if (subscriptions->empty()) return {};
     std::vector<CatchUp> catch_ups;
     const bool is_busy = queued_subscribers_.size() >= kBusyConnectionCount || environment_.scheduler.is_congested();
     for (const SharedSubscription& subscription : *subscriptions) {
@@ -81,7 +83,6 @@ void StreamScanner::queue_scan(const std::shared_ptr<Subscriber>& subscriber) {
   };
   // Each connection sends its frames in its own share of the I/O thread.
   auto finish = [this, subscriptions](std::vector<CatchUp> results) {
-    if (results.empty()) return;
     if (++unsent_scan_count_ == kMaxUnsentScanCount) environment_.scans.pause_jobs();
     const auto unfinished_count = std::make_shared<std::size_t>(results.size());
     for (std::size_t index = 0; index < results.size(); ++index) {

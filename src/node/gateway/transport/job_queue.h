@@ -17,14 +17,19 @@ class JobQueue {
 
   // When it is the turn of `share`, calls make_work() on the I/O thread, the function that it returns on a worker, and
   // finish(result) on the I/O thread. The worker's function must not own a client or a share. The job holds
-  // `reservation` until it starts.
+  // `reservation` until it starts. If make_work() returns an empty std::function, the job ends there.
   template <typename MakeWork, typename Finish>
   void queue_job(const SharePointer& share, Reservation reservation, MakeWork make_work, Finish finish,
                  JobSize size = JobSize::large) {
     auto start = [this, share, size, make_work = std::move(make_work), finish = std::move(finish)]() mutable {
       started_size_ += static_cast<std::size_t>(size);
+      auto work = make_work();
+      if (is_empty_function(work)) {
+        started_size_ -= static_cast<std::size_t>(size);
+        return;
+      }
       runner_.run_job(
-          [work = make_work()]() mutable {
+          [work = std::move(work)]() mutable {
             const auto start_time = std::chrono::steady_clock::now();
             auto result = work();
             return std::pair{std::move(result), std::chrono::steady_clock::now() - start_time};
@@ -58,6 +63,12 @@ class JobQueue {
     Reservation reservation;
     std::function<void()> start;
   };
+
+  static bool is_empty_function(const auto& /*work*/) { return false; }
+  template <typename Result>
+  static bool is_empty_function(const std::function<Result()>& work) {
+    return !work;
+  }
 
   void start_jobs() {
     const std::size_t max_size = runner_.get_thread_count() * static_cast<std::size_t>(JobSize::large);
