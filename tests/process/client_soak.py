@@ -26,6 +26,7 @@ from furrow.actions import ACTION_CODEC
 from governance import Operators
 from localnet import REPOSITORY_DIRECTORY, TIMEOUT_S, Localnet, make_command, wait_until
 from peer_proxy import insert_link_proxies
+from plain_client_probe import PlainClientProbe
 from python_client_support import EXAMPLE_ENVIRONMENT, PACKAGE_DIRECTORY
 
 SYMBOL = "NEW-PERP"
@@ -51,6 +52,12 @@ class ClientSoak:
         threading.Thread(target=self.publish_prices, daemon=True).start()
         self.traders = [self.start_trader(index) for index in range(options.traders)]
         self.bridge = self.start_bridge()
+        key = furrow.load_key(localnet.create_funded_key("probe"))
+        client = furrow.BlockingClient(self.shuffle_endpoints(), localnet.genesis_file, key)
+        urls = [node.api_url for node in (*self.run.honest, self.run.follower)]
+        self.probe = PlainClientProbe(localnet.resources.enter_context(client), key.public_key, self.market, urls)
+        self.probe_future = self.run.checker_executor.submit(self.probe.probe_until, self.is_stopping)
+        localnet.resources.callback(self.is_stopping.set)
 
     def start_process(self, name, *command):
         with (self.directory / f"{name}.out").open("a") as output, (self.directory / f"{name}.err").open("a") as errors:
@@ -211,6 +218,10 @@ class ClientSoak:
 
     def check_records(self):
         checker = RecordChecker([], self.market, self.stop_traders())
+        self.probe_future.result()
+        print("refusals of plain queries", dict(self.probe.refusal_counts))
+        for check in self.probe.checks:
+            checker.check_promise(*check)
         try:
             self.run.check_promises()
         except AssertionError as error:  # The records are still checked.
