@@ -2,6 +2,8 @@
 
 import json
 import re
+import shutil
+import signal
 import urllib.error
 
 from localnet import REPOSITORY_DIRECTORY, Localnet, Validator, fetch_text, run_command, wait_until
@@ -78,3 +80,34 @@ def test_validator_with_quorum_links_but_no_certificates_is_not_ready(localnet: 
     restarted.restart_process()
     wait_until_not_ready(stuck, "consensus_stalled")
     assert stuck.fetch_metrics()["furrow_peer_connected_validators"] == 2
+
+
+def test_maintenance_check_passes_only_once_a_validator_with_a_replaced_disk_votes(localnet: Localnet) -> None:
+    *servers, replaced = localnet.validators
+    maintained = servers[-1]
+
+    def fetch_peer_counts() -> tuple[int, int]:
+        status = maintained.fetch_json("/v1/status")
+        return status["connected_peer_count"], status["voting_peer_count"]
+
+    def restart_servers(bytes_per_s: int) -> None:
+        for server in servers:
+            server.command += ["--set", f"sync.serve_bytes_per_s={bytes_per_s}"]
+            server.restart_process()
+        for server in servers:
+            server.wait_until_ready()
+
+    localnet.run_client("bench", "--preload-only", "--resting-orders", 50_000)
+    replaced.kill_process()
+    shutil.rmtree(replaced.data_directory)
+    restart_servers(1_000)  # The download then outlasts the test.
+    replaced.restart_process()
+    wait_until(lambda: fetch_peer_counts() == (3, 2), "the replaced validator has a link")
+    maintained.wait_until_ready(maintained.get_committed_height() + 40)
+    assert (replaced.fetch_json("/v1/status")["voting"], fetch_peer_counts()) == (False, (3, 2))
+
+    restart_servers(64 << 20)
+    wait_until(lambda: fetch_peer_counts() == (3, 3), "the replaced validator votes")
+    assert replaced.fetch_json("/v1/status")["voting"]
+    maintained.kill_process(signal.SIGTERM)
+    servers[0].wait_until_ready(servers[0].get_committed_height() + 10)
