@@ -92,12 +92,6 @@ inline Forest::Step Forest::find_hinted_step(TreeIndex tree, TreeEntry key) cons
   return {slot, static_cast<std::uint32_t>(index)};
 }
 
-bool Forest::try_prefetch_leaf(TreeIndex tree, TreeEntry key) const {
-  const Slot slot = leaf_hints_.find_slot(hash_key(tree, key));
-  nodes_.prefetch_for_write(slot);
-  return slot != kNoSlot;
-}
-
 template <typename Source>
 Slot Forest::search_from_root(const Source& source, TreeIndex tree, TreeEntry key) const {
   Subtree subtree = source.get(roots_, tree);

@@ -72,8 +72,6 @@ class Forest {
     Slot slot = kNoSlot;  // The result, as of find_slot().
   };
   void prefetch_searches(PrefetchBatch<Search>& searches) const;
-  // Returns false if the key has no hint.
-  [[nodiscard]] bool try_prefetch_leaf(TreeIndex tree, TreeEntry key) const;
 
  private:
   struct Subtree {

@@ -88,7 +88,6 @@ class SlotHints {
     return hint.slot * static_cast<Slot>(hint.hash == hash);  // Without a branch, the cache misses of a batch overlap.
   }
   void store_slot(std::uint32_t hash, Slot slot) { hints_[hash & mask_] = {hash, slot}; }
-  void prefetch_hint(std::uint32_t hash) const { state::prefetch_bytes<1>(&hints_[hash & mask_]); }
 
  private:
   struct Hint {

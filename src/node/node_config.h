@@ -19,6 +19,8 @@ struct NodeConfig {
   std::optional<std::filesystem::path> epochs_file;
   std::filesystem::path data_directory = "data";
   LogLevel log_level = LogLevel::info;
+  // Attributes latency to stages. It is off because the file grows without a limit. Set it to investigate latency.
+  // See journal/traced-latency.md.
   std::optional<std::filesystem::path> trace_file;
   network::Options network{.listen_address = {"0.0.0.0", 7400}};
   std::uint64_t uplink_bytes_per_s = kDefaultUplinkBytesPerS;

@@ -24,15 +24,6 @@ class TaskRunner {
     for (std::size_t index = 0; index < task_count; ++index) run_task(index);
   }
 
-  // Each function is one task.
-  template <typename... Functions>
-  void run_functions(const Functions&... functions) {
-    run_tasks(sizeof...(functions), [&](std::size_t task_index) {
-      std::size_t index = 0;
-      ((index++ == task_index ? functions() : void()), ...);
-    });
-  }
-
   // Below kMaxThreadCount, and distinct for the concurrent tasks of one runner. It selects per-thread buffers.
   [[nodiscard]] static std::size_t get_thread_index() { return thread_index; }
 

@@ -20,7 +20,7 @@ struct Options {
   bool use_inline_route = true;
   // true keeps the inline route however slow the rounds are, at as many validators as fit a proposal. With 100
   // validators on one machine that saves a third of the latency. It is off because it ignores the leader's uplink, and
-  // gives censors half a second more. See journal/batch-scheduling.md.
+  // gives censors half a second more. Set it if all validators share one machine. See journal/batch-scheduling.md.
   bool prefer_inline_route = false;
   // A validator with far more than its share of the traffic sends batches through relays once sending them to every
   // peer would take more than this. 0 turns relaying off.
