@@ -12,14 +12,23 @@ EquivocationDetector::EquivocationDetector(const ComponentContext& context)
 void EquivocationDetector::observe_proposal(const Proposal& proposal) {
   const BlockContent& block = *proposal.block;
   const SignedBlockId statement{block.height, proposal.block.get_digest(), proposal.signature};
-  const SignedBlockId& first = proposals_.try_emplace({block.height, block.proposer}, statement).first->second;
-  if (first.block_id != statement.block_id) report_equivocation({block.proposer, first, statement});
+  ObservedProposal& observed =
+      proposals_.try_emplace({block.height, block.proposer}, ObservedProposal{statement}).first->second;
+  if (observed.first.block_id != statement.block_id) {
+    observed.has_sibling = true;
+    report_equivocation({block.proposer, observed.first, statement});
+  }
   if (proposals_.size() > kProposalCapacity) proposals_.erase(proposals_.begin());
 }
 
 bool EquivocationDetector::has_observed(const Proposal& proposal) const {
   const auto entry = proposals_.find({proposal.block->height, proposal.block->proposer});
-  return entry != proposals_.end() && entry->second.block_id == proposal.block.get_digest();
+  return entry != proposals_.end() && entry->second.first.block_id == proposal.block.get_digest();
+}
+
+bool EquivocationDetector::has_sibling(const BlockContent& block) const {
+  const auto entry = proposals_.find({block.height, block.proposer});
+  return entry != proposals_.end() && entry->second.has_sibling;
 }
 
 void EquivocationDetector::report_equivocation(Equivocation equivocation) {

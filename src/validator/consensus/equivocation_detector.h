@@ -19,6 +19,8 @@ class EquivocationDetector {
   void observe_proposal(const Proposal& proposal);
   // Whether a verified proposal of the same block has been observed.
   [[nodiscard]] bool has_observed(const Proposal& proposal) const;
+  // Whether the proposer of `block` has been observed to sign two blocks at its height.
+  [[nodiscard]] bool has_sibling(const BlockContent& block) const;
   void report_equivocation(Equivocation equivocation);
   // Only statements of one epoch conflict.
   void clear_statements() {
@@ -27,9 +29,14 @@ class EquivocationDetector {
   }
 
  private:
+  struct ObservedProposal {
+    SignedBlockId first;
+    bool has_sibling = false;
+  };
+
   Outbox& outbox_;
   Metric& equivocation_count_;
-  std::map<std::pair<Height, PeerIndex>, SignedBlockId> proposals_;
+  std::map<std::pair<Height, PeerIndex>, ObservedProposal> proposals_;
   std::set<PeerIndex> reported_validators_;
 };
 

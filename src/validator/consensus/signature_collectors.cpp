@@ -35,6 +35,13 @@ bool VoteCollector::has_different_votes(Height height) const {
   return false;
 }
 
+std::size_t VoteCollector::count_sibling_votes(const Block& block) const {
+  return std::ranges::count_if(votes_, [&](const std::optional<Vote>& vote) {
+    return vote && vote->data.height == block->height && vote->data.proposer == block->proposer &&
+           vote->data.block_id != block.get_digest();
+  });
+}
+
 std::optional<TimeoutCertificate> TimeoutCollector::add_timeout(PeerIndex signer, const Timeout& timeout) {
   if (timeout.term < term_) return std::nullopt;
   if (timeout.term > term_) signatures_.clear();

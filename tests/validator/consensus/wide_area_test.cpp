@@ -118,6 +118,25 @@ TEST_F(WideAreaTest, TimeoutReportsALocallyFormedQc) {
   EXPECT_EQ(take_sent<Timeout>().at(0).message.certificates.highest_qc.data.block_id, block.get_digest());
 }
 
+TEST_F(WideAreaTest, SecondBlockOfTheLeaderCausesASuspicionAtOnce) {
+  vote_for_first_block();
+  EXPECT_EQ(count_suspicions_after(1ms), 0U);
+  propose_block(9, {}, 1);
+  EXPECT_EQ(count_suspicions_after(0ms), 1U);
+  EXPECT_EQ(get_count("consensus_suspicions_total", "leader_equivocated"), 1);
+}
+
+TEST_F(WideAreaTest, MoreThanFVotesForASiblingCauseASuspicionAtOnce) {
+  vote_for_first_block();
+  const VoteData data{{9}, make_proposal(9, {}, 1).block.get_digest(), leader};
+  for (const std::size_t index : {0, 1, 2}) {
+    EXPECT_EQ(count_suspicions_after(1ms), 0U);
+    const PeerIndex voter = list_voters()[index];
+    receive_message(voter, Vote{data, network.sign_digest(voter, hash_vote(network.chain, data))});
+  }
+  EXPECT_EQ(count_suspicions_after(0ms), 1U);
+}
+
 TEST_F(WideAreaTest, NearbyPeerWithoutAVoteGetsTheProposalOnce) {
   const Block block = vote_for_first_block();
   driver.advance_time(20ms);
