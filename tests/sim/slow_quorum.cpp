@@ -35,6 +35,8 @@ ClusterOptions make_four_site_options(std::size_t validator_count, std::size_t r
   // The mempool sees the unweighted bytes. The full rate would make it broadcast batches.
   options.validator.mempool.use_inline_route = request_weight == 1;
   options.validator.mempool.usual_load_bytes_per_s /= request_weight;
+  options.validator.execution.check_job_bytes /= request_weight;
+  options.validator.mempool.request_weight = request_weight;
   return options;
 }
 
