@@ -94,6 +94,12 @@ void ViewTimer::end_local_wait(MonotonicTime now) {
   height_.local_wait_start_time.reset();
 }
 
+void ViewTimer::record_pause(MonotonicTime start_time, MonotonicTime now) {
+  if (height_.local_wait_start_time) return;
+  const Duration duration = now - std::max(start_time, height_.start_time);
+  height_.local_wait = std::min(kMaxLocalWait, height_.local_wait + 2 * duration);
+}
+
 // One round trip to the leader for the proposal, and one round for a fetch from other voters.
 Duration ViewTimer::get_delivery_transit_time() const {
   return rounds_.get_round_bound(height_.leader) + rounds_.get_round_time();

@@ -31,6 +31,12 @@ class ComponentDriver final : public Outbox {
     set_time(end_time);
   }
 
+  // Calls the component only after `duration`, as if its process had been paused.
+  void pause_component(Duration duration) {
+    set_time(now.monotonic + duration);
+    deadline_ = component_->advance(now);
+  }
+
   // Removes and returns the messages of one type that were sent to the component with input `Receiver`.
   template <typename Receiver, typename Message>
   std::vector<Message> take_messages() {

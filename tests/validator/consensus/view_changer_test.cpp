@@ -15,6 +15,13 @@ TEST_F(ConsensusTest, HeightsOfATermShareOneReserve) {
   EXPECT_EQ(get_count("consensus_suspicions_total", "timer_expired"), 1);
 }
 
+TEST_F(ConsensusTest, APauseOfTheOwnProcessCausesNoSuspicion) {
+  enter_first_voting_term();
+  driver.pause_component(600ms);
+  EXPECT_EQ(count_suspicions_after(50ms), 0U);
+  EXPECT_GT(count_suspicions_after(1100ms), 0U);
+}
+
 TEST_F(ConsensusTest, SuspectsALeaderWhoseProposalCanNoLongerBeCertifiedInTime) {
   enter_first_voting_term();
   driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 200ms)});
