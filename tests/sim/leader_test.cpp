@@ -1,5 +1,7 @@
 // Slow, distant, silent and censoring leaders, judged by the latency of orders.
 
+#include <gtest/gtest-spi.h>
+
 #include "sim/running_cluster.h"
 #include "sim/test_networks.h"
 
@@ -189,7 +191,7 @@ struct CensorshipCase {
   bool is_wide_area;
   std::uint32_t proposal_delay_ms;
   Duration max_p99;
-  // Added if two censors lead adjacent terms, which depends on the chain id.
+  // A known issue: by this much, two censors that lead adjacent terms exceed max_p99. That depends on the chain id.
   Duration adjacent_censor_delay{};
 };
 
@@ -212,14 +214,20 @@ TEST_P(CensorshipTest, CensorsAreDemoted) {
   const Latencies latencies = measure_latencies(run, GetParam().is_wide_area ? 60s : 12s);
   const bool has_adjacent_censors =
       std::ranges::any_of(censored_terms, [&](Term term) { return censored_terms.contains(term + 1); });
-  EXPECT_LE(latencies.p99, GetParam().max_p99 + (has_adjacent_censors ? GetParam().adjacent_censor_delay : 0us));
+  const auto expect_max_p99 = [&] { EXPECT_LE(latencies.p99, GetParam().max_p99); };
+  if (has_adjacent_censors && GetParam().adjacent_censor_delay > 0us) {
+    EXPECT_NONFATAL_FAILURE(expect_max_p99(), "max_p99");
+    EXPECT_LE(latencies.p99, GetParam().max_p99 + GetParam().adjacent_censor_delay);
+  } else {
+    expect_max_p99();
+  }
   EXPECT_EQ(latencies.refused_count, 0);
   EXPECT_GT(run.cluster.get_statistics().byzantine_demotions, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Networks, CensorshipTest,
                          testing::Values(CensorshipCase{"Local", false, 85, 1'500ms},
-                                         CensorshipCase{"LocalWithInflatedRoundTrips", false, 540, 1'500ms, 200ms},
+                                         CensorshipCase{"LocalWithInflatedRoundTrips", false, 540, 1'500ms, 140ms},
                                          CensorshipCase{"WideArea", true, 300, 3'500ms}),
                          [](const auto& info) { return info.param.name; });
 

@@ -99,6 +99,33 @@ TEST(UnexecutedRequestsTest, SkippedRequestsGetOnlyTheirSignerRefused) {
   EXPECT_LT(clients.payloads.size_bytes, 9 * kMebibyte);
 }
 
+// Expected to fail: a known issue. An author's skipped requests cannot be told from a faulty validator's own.
+TEST(UnexecutedRequestsTest, SkippedRequestsOnALateChainGetNoHonestValidatorThrottled) {
+  ClusterOptions options = make_options(4, 2ms);
+  options.validator.mempool.use_inline_route = false;
+  ClientRun clients{options};
+  Cluster& cluster = clients.run.cluster;
+  for (const auto& host : cluster.get_hosts()) host->set_sync_latency(100ms);
+  const Metric& throttled_authors = cluster.get_host(3).get_metrics().get_gauge("mempool_throttled_authors", "");
+  std::int64_t max_throttled_count = 0;
+  const MonotonicTime start_time = clients.run.simulator.get_time();
+  for (int step = 0; step < 300; ++step) {
+    clients.submit_request(clients.client, {exchange::kMaxActionsPerRequest, exchange::Transfer{{}, INT64_MAX}},
+                           {&cluster.get_host(0)});
+    clients.load.run_phase(400, 10ms);
+    max_throttled_count = std::max(max_throttled_count, throttled_authors.get());
+  }
+  const OpenLoopLoad::Interval interval{start_time, clients.run.simulator.get_time()};
+  clients.run.simulator.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(max_throttled_count, 0), "max_throttled_count");
+  EXPECT_LE(max_throttled_count, 1);
+  const OpenLoopLoad::Report report = clients.load.make_report(interval, &cluster.get_host(1));
+  EXPECT_EQ(report.refused_count + report.uncommitted_count, 0U) << "the orders of another validator";
+  const OpenLoopLoad::Report throttled_report = clients.load.make_report(interval, &cluster.get_host(0));
+  EXPECT_EQ(throttled_report.uncommitted_count, 0U);
+  EXPECT_LE(throttled_report.max_latency_ms, 7'000);
+}
+
 // With this round trip, each validator seals its copy before any other arrives.
 TEST(UnexecutedRequestsTest, RequestsThatGoToEveryValidatorGetOnlyTheirSignerRefused) {
   ClusterOptions options = make_options(7, 60ms);

@@ -1,0 +1,105 @@
+// Known issues with faulty leaders and slow voters. Each test is expected to miss a promise, and asserts by how much.
+#include <gtest/gtest-spi.h>
+
+#include "sim/open_loop_load.h"
+#include "sim/running_cluster.h"
+#include "sim/slow_quorum.h"
+
+namespace furrow::sim {
+namespace {
+
+using enum liar::Behavior;
+
+void stall_consensus(RunningCluster& run, HostIndex host, Duration duration) {
+  run.cluster.get_host(host).stall_component(boost::mp11::mp_find<Envelope, ConsensusInput>::value,
+                                             run.simulator.get_time() + duration);
+}
+
+// The liars inflate their round trips, and wait until they lead three terms in a row.
+TEST(KnownDelayTest, ThreeStallingLeadersInARowExceedTheResumeTimeoutOnAWideAreaNetwork) {
+  RunningCluster run{
+      {.validator_count = 10, .liar_heartbeat_delay = 250ms, .links = {.site_round_trips = {{150ms}}}},
+      1,
+      100ms,
+      {0, 1, 2},
+      {.strategy = {{.strategy = liar::Strategy::stalled_run, .run_length = 3}}, .proposal_delay_ms = 500}};
+  OpenLoopLoad load{run.cluster};
+  OpenLoopLoad::Interval interval = load.run_phase(20, 3s);
+  const Statistics& statistics = run.cluster.get_statistics();
+  const std::uint64_t expected_demotion_count = statistics.byzantine_demotions + 2;
+  run.cluster.get_demotion_checker().start_checking();
+  run.adversary.start_fixed_strategy();
+  for (int phase = 0; phase < 600 && statistics.byzantine_demotions < expected_demotion_count; ++phase)
+    interval.end_time = load.run_phase(20, 1s).end_time;
+  load.run_phase(20, 3s);
+  const OpenLoopLoad::Report report = load.make_report(interval);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(report.max_commit_gap_ms, kResumeTimeout / 1ms), "max_commit_gap_ms");
+  EXPECT_LE(report.max_commit_gap_ms, 7'000);
+  EXPECT_EQ(report.uncommitted_count, 0U);
+}
+
+// The slow machine has about 60% of the needed processor time. Its missing votes also get honest leaders demoted.
+TEST(KnownDelayTest, OrdersExceedTheResumeTimeoutWhenANeededVoterSuddenlySlowsBelowTheLoad) {
+  set_log_level(LogLevel::off);
+  Simulator simulator{1, false};
+  simulator.ignore_violations("demotion");
+  Cluster cluster{simulator, make_four_site_options(7, 100)};
+  const OpenLoopLoad::Report report = run_slow_quorum(
+      cluster, {.requests_per_s = kDailyOrdersPerS / 100, .duration = 20s, .slow_host_count = 1, .slowdown_factor = 7});
+  fmt::print("{}\n", format_report(report));
+  EXPECT_EQ(simulator.get_violation(), std::nullopt);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(report.max_latency_ms, kResumeTimeout / 1ms), "max_latency_ms");
+  EXPECT_LE(report.max_latency_ms, 13'000);
+  EXPECT_EQ(report.uncommitted_count, 0U);
+}
+
+// The stall cannot be told from a loss of quorum, after which orders must be refused within 1.1 s.
+TEST(KnownDelayTest, NeededVoterThatStallsForOverASecondGetsOrdersRefused) {
+  RunningCluster run{{}, 1, 100ms, {0}};
+  OpenLoopLoad load{run.cluster};
+  run.adversary.set_strategy({silence});
+  load.run_phase(100, 5s);
+  const auto measure_stall = [&](Duration duration) {
+    stall_consensus(run, 3, duration);
+    const OpenLoopLoad::Interval interval = load.run_phase(100, 3s, {&run.cluster.get_host(1)});
+    load.run_phase(100, 1s);
+    return load.make_report(interval);
+  };
+  EXPECT_EQ(measure_stall(900ms).refused_count, 0U);
+  const OpenLoopLoad::Report report = measure_stall(1300ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.refused_count, 0U), "refused_count");
+  EXPECT_LE(report.refused_count, 60U) << "the orders of 0.6 s";
+  EXPECT_EQ(report.uncommitted_count, 0U);
+}
+
+// The liar disputes every block, so the slow voter has only until the certificate deadline.
+TEST(KnownDelayTest, FalseTimeoutsAndASlowVoterGetAnHonestLeaderDemoted) {
+  const auto run_scenario = [](bool checks_demotions) {
+    ClusterOptions options;
+    options.validator.consensus.use_hand_over = false;
+    RunningCluster run{options, 1, 100ms, {0}};
+    OpenLoopLoad load{run.cluster};
+    run.adversary.set_strategy({selective_votes, false_timeouts});
+    // The liar's honest components would otherwise add its vote to the broadcast ones, and pass on the QC.
+    run.cluster.get_network().set_filter([](HostIndex, HostIndex receiver, const PeerMessage& message) {
+      const auto* vote = find_message<ConsensusPeerMessage, Vote>(message);
+      return receiver != 0 || vote == nullptr || vote->data.proposer == 0;
+    });
+    if (checks_demotions) run.cluster.get_demotion_checker().start_checking({3});
+    load.run_phase(100, 1s);
+    const ConsensusStatus& status = run.cluster.get_host(1).get_view().consensus;
+    run.simulator.run_until([&] { return status.leader != 2; }, 5s);
+    run.simulator.run_until([&] { return status.leader == 2; }, 5s);
+    stall_consensus(run, 3, 700ms);
+    const OpenLoopLoad::Interval interval = load.run_phase(100, 2s, {&run.cluster.get_host(1)});
+    load.run_phase(100, 3s);
+    return load.make_report(interval);
+  };
+  EXPECT_NONFATAL_FAILURE(run_scenario(true), "demotion: honest validator");
+  const OpenLoopLoad::Report report = run_scenario(false);
+  EXPECT_EQ(report.refused_count + report.uncommitted_count, 0U);
+  EXPECT_LE(report.max_latency_ms, 1'500);
+}
+
+}  // namespace
+}  // namespace furrow::sim
