@@ -29,6 +29,8 @@ Nothing in the genesis could change. An operator who left used up one of the f f
 | A certificate of epoch 1 was sent in epoch 0 | A bit flip in the `epochs` file, with an intact safety record | The stored certificates are verified at each start |
 | A commit gap of 144 ms after a key change | The new process led a term with a link to only one peer, which did not suspect it | After epoch 0, a leader that is starting announces a suspicion itself. Epoch 0 would gain from it too, but it has not been swept there. |
 | 5 of 2,735 orders did not execute | The replaced validator had accepted them when its links closed | It refuses requests once it holds the change, and leaders wait 1 s |
+| Rarely, an accepted order was skipped | The client resent a refused order to another validator, where it overtook its session's accepted one | The replaced validator holds its refusals until its accepted requests have committed |
+| In 2 of 4 runs of the process test with that rule, an order through a follower was skipped | The follower got the held refusal before the report that moves it to another upstream, and accepted the session's next order | Followers get the report when the drain starts |
 
 ## Cost
 

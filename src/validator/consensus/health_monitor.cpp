@@ -3,7 +3,7 @@
 namespace furrow::consensus {
 
 ChainHealth HealthMonitor::poll_health(NextDeadline& deadline) {
-  if (!replica_.links.has_quorum() || replica_.changes.is_draining(deadline.get_now())) return ChainHealth::no_quorum;
+  if (!replica_.links.has_quorum()) return ChainHealth::no_quorum;
   if (replica_.safety.is_starting()) return ChainHealth::recovering;
   const MonotonicTime start_time = replica_.height_start_time;
   // A view change waits for the timers of a quorum, and a faulty leader can make some of them start late.
@@ -15,6 +15,7 @@ ChainHealth HealthMonitor::poll_health(NextDeadline& deadline) {
     stalled_height_start_time_ = start_time;
   }
   if (stalled_height_start_time_ == start_time) return ChainHealth::stalled;
+  if (replica_.changes.is_draining(deadline.get_now())) return ChainHealth::draining;
   const Duration certificate_delay =
       std::max(kMinCertificateDelay, kMaxCertificateDelay - replica_.links.get_quorum_round_trip() * 3 / 2);
   const bool is_overdue = deadline.poll_timer(start_time + replica_.chain.get_block_interval() + certificate_delay);

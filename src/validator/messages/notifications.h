@@ -67,6 +67,7 @@ BOOST_DEFINE_ENUM_CLASS(ChainHealth,
                         no_quorum,   // This validator and its connected peers are fewer than a quorum.
                         recovering,  // The start-up query has not finished.
                         stalled,     // Certificates have stopped forming, or commit nothing.
+                        draining,    // A pending change replaces this validator's key.
                         uncertain,   // A certificate is overdue. Within two view timeouts another state follows.
                         healthy)
 

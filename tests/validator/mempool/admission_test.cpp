@@ -43,6 +43,17 @@ TEST_F(AdmissionTest, AdmitsAFollowersRequestsAsSoonAsTheQuorumReturns) {
   EXPECT_EQ(forward_request(), std::nullopt);
 }
 
+TEST_F(AdmissionTest, ADrainingValidatorTellsItsFollowersBeforeItRefusesRequests) {
+  driver.deliver_message(LinkChanged{7, true});
+  ASSERT_EQ(submit_request(), std::nullopt);
+  report_health(ChainHealth::draining);
+  EXPECT_EQ(take_sent<AdmissionReport>().back().message.refusal, ErrorCode::no_quorum);
+  send_submission();
+  EXPECT_TRUE(take_answers().empty());
+  report_health(ChainHealth::no_quorum);
+  EXPECT_EQ(take_answers().at(0).refusals.at(0), ErrorCode::no_quorum);
+}
+
 TEST_F(AdmissionTest, ReportsBothDiskLevelsToAFollower) {
   driver.deliver_message(LinkChanged{7, true});
   for (const bool is_reserve_exhausted : {false, true, false}) {

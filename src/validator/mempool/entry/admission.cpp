@@ -29,9 +29,23 @@ bool Admission::is_within_peer_quotas(double share, MonotonicTime now) const {
               reporter_.find_warned_balance(now).value_or(view_.budgets.get_unexecuted_balance(self, now)));
 }
 
+void Admission::set_health(ChainHealth health) {
+  health_ = health;
+  // Before any refusal, so that a follower moves all its undecided requests to another upstream, in order.
+  if (health == ChainHealth::draining) report_to_followers(ErrorCode::no_quorum);
+}
+
+bool Admission::is_health_uncertain(MonotonicTime now) const {
+  // A client sends a refused request to another validator, where it could overtake an accepted request of its session.
+  // That one would then never execute.
+  if (health_ == ChainHealth::draining)
+    return !requests_.get_entries().empty() || !view_.pool.get_candidates(view_.context.self).empty();
+  return health_ == ChainHealth::uncertain || (health_ != ChainHealth::healthy && now < resume_end_time_);
+}
+
 std::optional<ErrorCode> Admission::find_refusal(const SubmitRequests::Entry& entry, MonotonicTime now) const {
   const ChainHealth health = is_health_uncertain(now) ? ChainHealth::uncertain : health_;
-  if (health == ChainHealth::no_quorum) return ErrorCode::no_quorum;
+  if (health == ChainHealth::no_quorum || health == ChainHealth::draining) return ErrorCode::no_quorum;
   if (health == ChainHealth::recovering) return ErrorCode::recovering;
   if (disk_.is_reserve_exhausted || (disk_.is_nearly_full && entry.priority == RequestPriority::normal))
     return ErrorCode::disk_full;
@@ -77,6 +91,10 @@ void Admission::report_change(NextDeadline& deadline) {
   if (!refusal && !window_.has_capacity(1)) refusal = ErrorCode::overloaded;
   if (std::exchange(reported_refusal_, refusal) != refusal)
     view_.context.outbox.send<GatewayInput>(AdmissionChanged{refusal});
+  report_to_followers(refusal);
+}
+
+void Admission::report_to_followers(std::optional<ErrorCode> refusal) {
   const AdmissionReport report = make_report(refusal);
   for (auto& [peer, last_report] : follower_reports_) {
     if (std::exchange(last_report, report) != report) view_.context.outbox.send_to_peer(peer, report);
@@ -85,6 +103,7 @@ void Admission::report_change(NextDeadline& deadline) {
 
 // Overload starts and ends many times a second, so a follower learns of it only from each request's refusal.
 AdmissionReport Admission::make_report(std::optional<ErrorCode> refusal) const {
+  if (health_ == ChainHealth::draining) return {ErrorCode::no_quorum};
   return {refusal == ErrorCode::overloaded ? std::nullopt : refusal,
           refusal == ErrorCode::disk_full && disk_.is_reserve_exhausted};
 }

@@ -29,16 +29,15 @@ class Admission {
 
   [[nodiscard]] SignerLimiter& get_signer_limiter() { return signer_limiter_; }
 
-  void set_health(ChainHealth health) { health_ = health; }
+  void set_health(ChainHealth health);
   [[nodiscard]] ChainHealth get_health() const { return health_; }
   void set_disk_status(DiskStatus status) { disk_ = status; }
   void handle_resumption(MonotonicTime now) { resume_end_time_ = now + kResumeTimeout; }
   void update_follower_link(LinkChanged change);
 
   // Whether answers should wait for the next health, which shows either a certificate or a reason to refuse.
-  [[nodiscard]] bool is_health_uncertain(MonotonicTime now) const {
-    return health_ == ChainHealth::uncertain || (health_ != ChainHealth::healthy && now < resume_end_time_);
-  }
+  // On a draining validator, they wait for the commit of the accepted requests.
+  [[nodiscard]] bool is_health_uncertain(MonotonicTime now) const;
   // Returns the refusal, if any.
   [[nodiscard]] std::optional<ErrorCode> admit_request(const SubmitRequests::Entry& entry,
                                                        std::optional<PeerIndex> follower, MonotonicTime now);
@@ -46,6 +45,7 @@ class Admission {
   void report_change(NextDeadline& deadline);
 
  private:
+  void report_to_followers(std::optional<ErrorCode> refusal);
   [[nodiscard]] AdmissionReport make_report(std::optional<ErrorCode> refusal) const;
   // The refusals that no reserve overrides.
   [[nodiscard]] std::optional<ErrorCode> find_refusal(const SubmitRequests::Entry& entry, MonotonicTime now) const;
