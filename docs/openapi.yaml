@@ -1577,10 +1577,19 @@ components:
         remove_bridge_keys: {type: array, items: {$ref: '#/components/schemas/bytes32'}}
         bridge_threshold: {oneOf: [{$ref: '#/components/schemas/u8'}, {type: 'null'}]}
         deposit_id_floor: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
+    ActivateRules:
+      type: object
+      additionalProperties: false
+      required: [type, rules_version, min_signal_count]
+      properties:
+        type: {const: activate_rules}
+        rules_version: {$ref: '#/components/schemas/u32'}
+        min_signal_count: {$ref: '#/components/schemas/u16'}
     ChangeOperation:
       oneOf:
         - {$ref: '#/components/schemas/UpdateValidator'}
         - {$ref: '#/components/schemas/UpdateExchange'}
+        - {$ref: '#/components/schemas/ActivateRules'}
     Change:
       type: object
       additionalProperties: false
@@ -1625,12 +1634,14 @@ components:
     EpochPage:
       type: object
       additionalProperties: false
-      required: [epoch, epoch_id, root_height, next_sequence, validators, from, proofs, encoded_blocks]
+      required: [epoch, epoch_id, root_height, next_sequence, rules_version, signal_count, validators, from, proofs, encoded_blocks]
       properties:
         epoch: {$ref: '#/components/schemas/u64'}
         epoch_id: {$ref: '#/components/schemas/bytes32'}
         root_height: {$ref: '#/components/schemas/u64'}
         next_sequence: {$ref: '#/components/schemas/u64'}
+        rules_version: {$ref: '#/components/schemas/u32'}
+        signal_count: {$ref: '#/components/schemas/u16'}
         validators: {type: array, items: {$ref: '#/components/schemas/EpochValidator'}}
         from: {$ref: '#/components/schemas/u64'}
         proofs: {type: array, items: {$ref: '#/components/schemas/EpochProof'}}

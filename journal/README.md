@@ -21,6 +21,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [silent-leaders](silent-leaders.md) | A leader whose votes nobody sees is suspected at once. | Current |
 | [failed-terms](failed-terms.md) | No validator leads adjacent terms, and a restarted one usually abstains for one term. | Current |
 | [clock-steps](clock-steps.md) | A validator ignores a forward step of its system clock. | Current |
+| [rolling-upgrades](rolling-upgrades.md) | Operators sign a rules version's activation, and leaders wait for the validators' signals. | Current |
 | [epochs](epochs.md) | A closing block ends an epoch, and its descendants certify it. | Current |
 | [two-deadlines](two-deadlines.md) | Judging a leader by its delivery, and waiting for slow voters. | Current |
 | [wide-area-rounds](wide-area-rounds.md) | On a wide-area network votes go to all and leaders propose early; longer terms gain nothing. | Current |

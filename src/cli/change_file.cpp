@@ -12,7 +12,9 @@ namespace {
 struct ChangeFile {
   std::optional<PeerIndex> sole_operator;
   std::optional<std::vector<UpdateValidator>> update_validators;
-  FURROW_RECORD(ChangeFile, sole_operator, update_validators)
+  std::optional<RulesVersion> rules_version;
+  std::optional<std::uint16_t> min_signal_count;
+  FURROW_RECORD(ChangeFile, sole_operator, update_validators, rules_version, min_signal_count)
 };
 
 // Removes the members of UpdateExchange from `members`. An added market's omitted parameters have their defaults.
@@ -76,6 +78,14 @@ Result<Change> read_change_file(const std::filesystem::path& path, const Chain& 
   if (file->update_validators)
     change.operations.assign(file->update_validators->begin(), file->update_validators->end());
   if (*update != exchange::UpdateExchange{}) change.operations.emplace_back(*std::move(update));
+  if (file->rules_version) {
+    // The validators that stop at the activation use at most half of the tolerated faults.
+    const auto default_count =
+        static_cast<std::uint16_t>(chain.get_validator_count() - chain.get_max_faulty_count() / 2);
+    change.operations.emplace_back(ActivateRules{*file->rules_version, file->min_signal_count.value_or(default_count)});
+  } else if (file->min_signal_count) {
+    return config::locate_error(path, make_error("min_signal_count needs rules_version"));
+  }
   return change;
 }
 

@@ -20,6 +20,7 @@ enum class ExitCode : std::uint8_t {
   request_rejected = 8,
   unconfirmed_answer = 9,  // A proof is too old, or too few endpoints agree on an answer that has none.
   partial_fill = 10,       // A market order filled only a part of its quantity.
+  unsupported_rules = 11,  // The chain has activated a rules version that this program lacks.
 };
 
 // Prepares the process, parses the arguments, runs the chosen subcommand and returns the exit code.

@@ -112,6 +112,12 @@ std::optional<EpochNumber> find_started_epoch(const EpochHistory& epochs, const 
   return std::nullopt;
 }
 
+// Returns an endpoint's unverified count of the validators that support the next rules version.
+Result<std::uint16_t> fetch_signal_count(const load::Cluster& cluster) {
+  const auto page = load::fetch_from_any(cluster.endpoints, fmt::format("/v1/epochs?from={}", UINT32_MAX));
+  return client::read_field<std::uint16_t>(page, "/signal_count");
+}
+
 void submit_proposal(const GovernanceArguments& arguments) {
   const ChangeProposal proposal = read_proposal(arguments);
   const load::Cluster cluster = read_running_cluster(arguments.cluster);
@@ -144,18 +150,28 @@ void submit_proposal(const GovernanceArguments& arguments) {
     std::ignore =
         client::download_epochs(*cluster.verifier, cluster.endpoints[(attempt_count - 1) % cluster.endpoints.size()]);
   }
+  if (const ActivateRules* const activation = find_rules_activation(proposal.change)) {
+    if (const auto count = fetch_signal_count(cluster); count && *count < activation->min_signal_count) {
+      status = fmt::format("{} validators signal rules version {}; it needs {}", *count, activation->rules_version,
+                           activation->min_signal_count);
+    }
+  }
   fail_command(ExitCode::resource_unavailable,
                make_error("the change has not committed after {} s, and may still commit until its deadline: {}",
                           arguments.timeout_s, status));
 }
 
 void print_epochs(const GovernanceArguments& arguments) {
-  const SharedEpochs epochs = fetch_epochs(read_running_cluster(arguments.cluster));
+  const load::Cluster cluster = read_running_cluster(arguments.cluster);
+  const SharedEpochs epochs = fetch_epochs(cluster);
   if (!arguments.output_file.empty())
     unwrap_or_fail(config::write_epochs_file(arguments.output_file, *epochs), ExitCode::failure);
   const Chain& chain = epochs->get_latest_chain();
   const Epoch& epoch = chain.get_epoch();
-  fmt::print("epoch: {}\nepoch_id: {}\nroot_height: {}\n", epoch.number, epoch.id, epoch.root_height);
+  fmt::print("epoch: {}\nepoch_id: {}\nroot_height: {}\nrules_version: {}\n", epoch.number, epoch.id, epoch.root_height,
+             epoch.rules_version);
+  if (const auto count = fetch_signal_count(cluster); count && *count > 0)
+    fmt::print("signal_count: {} (one endpoint's unverified count)\n", *count);
   for (PeerIndex index = 0; chain.is_validator(index); ++index) {
     const GenesisValidator& validator = chain.get_genesis().validators[index];
     const auto address = epoch.addresses.find(index);

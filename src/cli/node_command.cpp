@@ -20,16 +20,18 @@ Result<node::NodeConfig> read_config(const NodeArguments& arguments) {
   return config;
 }
 
+ExitCode get_exit_code(StopReason reason) {
+  if (reason == StopReason::unsupported_rules) return ExitCode::unsupported_rules;
+  return reason == StopReason::storage_failure ? ExitCode::storage_failure : ExitCode::state_divergence;
+}
+
 void run_node_command(const NodeArguments& arguments, const node::OutboxDecorator& decorate_outbox) {
   constexpr ExitCode kBadInput = ExitCode::configuration_error;
   const node::NodeConfig config = unwrap_or_fail(read_config(arguments), kBadInput);
   const node::NodeIdentity identity = unwrap_or_fail(node::read_node_identity(config), kBadInput);
   const auto failure = node::run_node(config, identity, [&] { return read_config(arguments); }, decorate_outbox);
   if (failure && !*failure) return;
-  ExitCode exit_code = ExitCode::resource_unavailable;
-  if (failure)
-    exit_code =
-        (*failure)->reason == StopReason::storage_failure ? ExitCode::storage_failure : ExitCode::state_divergence;
+  const ExitCode exit_code = failure ? get_exit_code((*failure)->reason) : ExitCode::resource_unavailable;
   if (!wait_for_standard_error()) throw CLI::RuntimeError{static_cast<int>(exit_code)};
   fail_command(exit_code, failure ? (*failure)->error : failure.error());
 }

@@ -17,8 +17,17 @@ struct UpdateValidator {
   FURROW_RECORD(UpdateValidator, index, name, public_key, operator_key, address)
 };
 
+// Starts the next rules version. It is the only operation of its change, so that every outdated node can decode that.
+struct ActivateRules {
+  static constexpr std::string_view kName = "activate_rules";
+  RulesVersion rules_version = 0;
+  // A leader proposes the change only while this many validators signal that they support the version.
+  std::uint16_t min_signal_count = 0;
+  FURROW_RECORD(ActivateRules, rules_version, min_signal_count)
+};
+
 // The alternatives are on the wire: append only.
-using ChangeOperation = std::variant<UpdateValidator, exchange::UpdateExchange>;
+using ChangeOperation = std::variant<UpdateValidator, exchange::UpdateExchange, ActivateRules>;
 
 struct Change {
   // The validator whose operator alone authorizes the change. If absent, a quorum of operators does.
@@ -37,6 +46,10 @@ struct Change {
     if (const auto* update = std::get_if<exchange::UpdateExchange>(&operation)) return update;
   }
   return nullptr;
+}
+
+[[nodiscard]] inline const ActivateRules* find_rules_activation(const Change& change) {
+  return change.operations.empty() ? nullptr : std::get_if<ActivateRules>(&change.operations.front());
 }
 
 // `signature` is over hash_change.

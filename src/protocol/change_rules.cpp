@@ -45,6 +45,24 @@ Result<void> apply_operation(const exchange::UpdateExchange& update, Genesis& co
   return {};
 }
 
+Result<void> apply_operation(const ActivateRules& activation, Genesis& /*configuration*/, Epoch& epoch) {
+  epoch.rules_version = activation.rules_version;
+  return {};
+}
+
+Result<void> validate_activation(const ActivateRules& activation, const Chain& chain, const Change& change) {
+  if (change.sole_operator) return make_error("only a quorum of operators may activate a rules version");
+  if (change.operations.size() > 1) return make_error("a change that activates a rules version may do nothing else");
+  if (const RulesVersion expected = chain.get_epoch().rules_version + 1; activation.rules_version != expected)
+    return make_error("rules_version is {}; expected the next version, {}", activation.rules_version, expected);
+  if (activation.min_signal_count < chain.get_quorum_size() ||
+      activation.min_signal_count > chain.get_validator_count()) {
+    return make_error("min_signal_count is {}; expected {} to {}", activation.min_signal_count, chain.get_quorum_size(),
+                      chain.get_validator_count());
+  }
+  return {};
+}
+
 Result<void> validate_exchange_update(const exchange::UpdateExchange& update, const Change& change) {
   if (change.sole_operator) return make_error("only a quorum of operators may change the exchange");
   if (&update != find_exchange_update(change)) return make_error("the change updates the exchange twice");
@@ -115,11 +133,10 @@ std::vector<PublicKey> list_new_keys(const Change& change) {
     if (const auto* update = std::get_if<exchange::UpdateExchange>(&operation)) {
       keys.insert(update->add_oracle_keys.begin(), update->add_oracle_keys.end());
       keys.insert(update->add_bridge_keys.begin(), update->add_bridge_keys.end());
-      continue;
+    } else if (const auto* validator_update = std::get_if<UpdateValidator>(&operation)) {
+      if (validator_update->public_key) keys.insert(*validator_update->public_key);
+      if (validator_update->operator_key) keys.insert(*validator_update->operator_key);
     }
-    const auto& update = std::get<UpdateValidator>(operation);
-    if (update.public_key) keys.insert(*update.public_key);
-    if (update.operator_key) keys.insert(*update.operator_key);
   }
   return {keys.begin(), keys.end()};
 }
@@ -149,6 +166,8 @@ Result<void> validate_change(const Chain& chain, const Change& change, UnixTimeM
   for (const ChangeOperation& operation : change.operations) {
     if (const auto* update = std::get_if<exchange::UpdateExchange>(&operation))
       FURROW_RETURN_IF_ERROR(validate_exchange_update(*update, change));
+    if (const auto* activation = std::get_if<ActivateRules>(&operation))
+      FURROW_RETURN_IF_ERROR(validate_activation(*activation, chain, change));
   }
   const Result<Chain> next = apply_change(chain, change, time_ms);
   if (!next) return next.error();

@@ -22,11 +22,15 @@ struct EpochPage {
   Hash epoch_id;
   Height root_height;
   std::uint64_t next_sequence = 0;
+  RulesVersion rules_version = 0;
+  // The linked validators, this one included, that support a later version. It is 0 on a follower.
+  std::uint16_t signal_count = 0;
   std::vector<EpochValidator> validators;
   EpochNumber from = 0;  // The epoch that the first proof ends.
   std::vector<EpochProof> proofs;
   std::vector<Bytes> encoded_blocks;  // Of `proofs`, for clients that have no encoder of blocks.
-  FURROW_RECORD(EpochPage, epoch, epoch_id, root_height, next_sequence, validators, from, proofs, encoded_blocks)
+  FURROW_RECORD(EpochPage, epoch, epoch_id, root_height, next_sequence, rules_version, signal_count, validators, from,
+                proofs, encoded_blocks)
 };
 
 }  // namespace furrow

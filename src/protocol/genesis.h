@@ -22,10 +22,15 @@ using PeerIndex = std::uint16_t;
 using Term = StrongInteger<struct TermTag, std::uint64_t>;
 
 // Identifies the rules that turn a block into state and results. Validators propose and vote for blocks of
-// kRulesVersion only. docs/upgrading.md describes the mechanism.
+// Epoch::rules_version only. docs/upgrading.md describes the mechanism.
 using RulesVersion = std::uint32_t;
 inline constexpr RulesVersion kFirstRulesVersion = 1;
 inline constexpr RulesVersion kRulesVersion = 5;
+
+// The latest version that this program can execute. A test build replaces max_rules_version.cpp.
+[[nodiscard]] RulesVersion get_max_rules_version();
+// Fails, with the remedy, if the chain has reached `version` and that exceeds `max_version`.
+[[nodiscard]] Result<void> check_rules_support(RulesVersion version, RulesVersion max_version);
 
 inline constexpr std::uint32_t kGenesisFormatVersion = 4;
 inline constexpr std::uint32_t kDefaultMinBlockIntervalMs = 5;
@@ -102,6 +107,7 @@ struct Epoch {
   Hash id;
   Height root_height;
   Term first_term;
+  RulesVersion rules_version = kRulesVersion;  // Of the blocks that are proposed in it.
   std::vector<Demotion> demotions;
   std::uint64_t quorum_change_count = 0;
   std::map<PeerIndex, SoleChanges> sole_changes;

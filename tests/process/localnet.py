@@ -39,6 +39,7 @@ class ExitCode(IntEnum):
     VERIFICATION_FAILURE = 7
     REQUEST_REJECTED = 8
     UNCONFIRMED_ANSWER = 9
+    UNSUPPORTED_RULES = 11
 
 
 def wait_until(get_value: Callable[[], T | None], description: str, timeout_s: float = TIMEOUT_S) -> T:

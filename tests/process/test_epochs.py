@@ -52,8 +52,7 @@ def test_every_validator_is_replaced_under_load(start_localnet, tmp_path):
     exercised = ("valid_proofs", "committed_is_final", "common_prefix", "no_double_signing", "commit_rule")
     assert [name for name in exercised if not verdicts[name].startswith("holds")] == []
     report = json.loads((localnet.directory / "background-report.json").read_text())
-    # The load resends no order that a later one of its session has overtaken on another endpoint.
-    assert report["committed_count"] + report["skipped_count"] + report["refused_count"] == report["offered_count"] > 0
+    assert report["committed_count"] + report["refused_count"] == report["offered_count"] > 0
     localnet.assert_state_equals_replay(localnet.validators[1])
 
 
@@ -97,6 +96,8 @@ def test_invalid_changes_are_refused_and_change_nothing(localnet):
         ({"update_validators": [{"index": 4, "name": "x"}]}, "validator index is 4"),
         ({"update_validators": [{"index": 0, "address": "north"}]}, "expected host:port"),
         ({"sole_operator": 1, "update_validators": [{"index": 0, "address": "a:1"}]}, "only its keys and address"),
+        ({"rules_version": 60}, "expected the next version"),
+        ({"min_signal_count": 3}, "needs rules_version"),
     ],
 )
 def test_propose_names_the_cause_of_an_invalid_change(shared_localnet, tmp_path, change, message):

@@ -47,8 +47,15 @@ TEST(BlockTest, SuccessorIsPartOfTheId) {
   EXPECT_NE(Block{block}, Block{kBlock});
 }
 
-TEST(BlockTest, RejectsAnUnknownVersionAndASecondEncodingOfVersion1) {
-  for (const RulesVersion version : {RulesVersion{0}, kFirstRulesVersion, kRulesVersion + 1}) {
+TEST(BlockTest, DecodesALaterVersionButRefusesItsProposal) {
+  BlockContent block = kBlock;
+  block.rules_version = kRulesVersion + 1;
+  EXPECT_EQ(*decode<BlockContent>(encode(block)), block);
+  EXPECT_THAT(get_refusal(block), HasSubstr(fmt::format("rules_version {}", kRulesVersion + 1)));
+}
+
+TEST(BlockTest, RejectsVersion0AndASecondEncodingOfVersion1) {
+  for (const RulesVersion version : {RulesVersion{0}, kFirstRulesVersion}) {
     Bytes encoded = encode(kBlock);
     encoded[1] = static_cast<std::uint8_t>(version);
     EXPECT_EQ(decode<BlockContent>(encoded).error(), DecodeError::value_out_of_range);

@@ -87,6 +87,20 @@ TEST_F(ChangeTest, RejectsAnotherValidatorsKeyAndTooManyNewKeys) {
   expect_error(sign_change(key_change, {0, 1, 2, 4, 5}), "replaces 2 validator keys");
 }
 
+TEST_F(ChangeTest, OnlyAQuorumActivatesOnlyTheNextRulesVersion) {
+  Change change{.deadline_ms = kTimeMs, .operations = {ActivateRules{kRulesVersion + 1, 4}}};
+  EXPECT_TRUE(verify_change(chain, *network.verifier, sign_change(change, {0, 1, 2}), kTimeMs));
+  EXPECT_EQ(apply_change(chain, change, kTimeMs)->get_epoch().rules_version, kRulesVersion + 1);
+  expect_error(sign_change({3, 0, kTimeMs, change.operations}, {3}), "only a quorum");
+  change.operations.insert(change.operations.begin(), UpdateValidator{.index = 3, .name = "north"});
+  expect_error(sign_change(change, {0, 1, 2}), "may do nothing else");
+  for (const RulesVersion version : {kRulesVersion, kRulesVersion + 2})
+    expect_error(sign_change({{}, 0, kTimeMs, {ActivateRules{version, 4}}}, {0, 1, 2}), "expected the next version");
+  for (const std::uint16_t count : {2, 5})
+    expect_error(sign_change({{}, 0, kTimeMs, {ActivateRules{kRulesVersion + 1, count}}}, {0, 1, 2}),
+                 "expected 3 to 4");
+}
+
 TEST_F(ChangeTest, EachEpochCertifiesOnlyItsOwnHeights) {
   EpochHistory epochs{chain};
   const EpochProof proof = make_proof(sign_change(key_change, {0, 1, 2, 4}), {10});

@@ -74,6 +74,10 @@ void ChainChecker::append_block(const ExecutedBlock& block, std::shared_ptr<cons
     return simulator_.report_violation("epoch: height {} was not committed by epoch {}", header.height,
                                        chain.get_epoch().number);
   }
+  if (full_block.block->rules_version != chain.get_epoch().rules_version) {
+    return simulator_.report_violation("epoch: height {} has rules version {}; expected {}", header.height,
+                                       full_block.block->rules_version, chain.get_epoch().rules_version);
+  }
   if (full_block.block->epoch_end) end_epoch(full_block.block, certificate.get());
   if (reference_executor_.execute_block(full_block, std::move(certificate)) != header) {
     return simulator_.report_violation("replay: height {} differs from a replay of the committed blocks",
@@ -97,6 +101,9 @@ void ChainChecker::end_epoch(const Block& block, const QuorumCertificate* certif
                                        validity.error().message);
   simulator_.write_trace("epoch {} starts after height {}", epochs.get_latest_number(), block->height);
   ++statistics_.epochs;
+  const Change& change = block->epoch_end->signed_change.change;
+  if (find_exchange_update(change) != nullptr) ++statistics_.exchange_changes;
+  if (find_rules_activation(change) != nullptr) ++statistics_.rules_activations;
 }
 
 Result<ExecutionHeader> ChainChecker::verify_finality(const FinalityProof& proof) const {

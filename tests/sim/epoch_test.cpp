@@ -104,6 +104,12 @@ TEST_F(BoundaryRuleTest, RefusesAClosingBlockAfterAViewChange) {
   extend_chain(open_term({5}, parent_qc));
 }
 
+TEST_F(BoundaryRuleTest, RefusesToActivateARulesVersionThatItLacks) {
+  const EpochEnd activation{operators.sign_operation(ActivateRules{kRulesVersion + 1, 3})};
+  EXPECT_FALSE(find_vote(propose_closing_block({parent_qc}, activation)));
+  extend_chain(open_term({5}, parent_qc));
+}
+
 TEST(EpochTest, ABoundaryDelaysCommitsByLessThan100Ms) {
   for (const CommitRule rule : {CommitRule::three_chain, CommitRule::two_chain}) {
     RunningCluster run{{.commit_rule = rule}, 1, 2ms};
@@ -145,6 +151,26 @@ TEST(EpochTest, EveryOrderThatAReplacedValidatorAcceptedCommits) {
   std::erase_if(request_ids, [&](const RequestId& request_id) { return clients.is_refused(request_id); });
   EXPECT_GE(request_ids.size(), 50U);
   for (const RequestId& request_id : request_ids) EXPECT_TRUE(clients.find_height(request_id));
+}
+
+// A client resends a refused request to another validator, where it must not overtake its session's accepted requests.
+TEST(EpochTest, AReplacedValidatorRefusesOrdersOnlyAfterItsAcceptedOnesHaveCommitted) {
+  RunningCluster run;
+  Operators operators{run.cluster};
+  Clients& clients = run.cluster.get_clients();
+  std::vector<RequestId> request_ids;
+  const auto is_refused = [&](const RequestId& request_id) { return clients.is_refused(request_id); };
+  for (int step = 0; step < 500 && std::ranges::none_of(request_ids, is_refused); ++step) {
+    if (step == 50) Operators::submit_change(run.cluster.get_host(0), operators.sign_key_change(1, false));
+    request_ids.push_back(clients.submit_probe_order(run.cluster.get_host(1)));
+    run.simulator.run_for(1ms);
+  }
+  const Height refusal_height = run.cluster.get_host(1).get_view().consensus.committed_height;
+  EXPECT_GT(std::erase_if(request_ids, is_refused), 0U);
+  EXPECT_GE(request_ids.size(), 50U);
+  run.simulator.run_for(200ms);
+  for (const RequestId& request_id : request_ids)
+    EXPECT_LE(clients.find_height(request_id).value_or(Height{UINT64_MAX}), refusal_height);
 }
 
 TEST(EpochTest, AnEmptyDiskCatchesUpThroughManyEpochs) {

@@ -14,6 +14,9 @@ class Operators final : public HostObserver {
   void observe_envelope(Host& host, const Envelope& envelope) override;
 
   // A change with the current sequence and all signatures. It expires after `lifetime`.
+  [[nodiscard]] SignedChange sign_operation(ChangeOperation operation, std::optional<PeerIndex> sole_operator = {},
+                                            Duration lifetime = 1h);
+  // The same for an update of a validator, which its operator alone signs if `is_sole`.
   [[nodiscard]] SignedChange sign_change(UpdateValidator update, bool is_sole, Duration lifetime = 1h);
   // The same for a new key of `validator`.
   [[nodiscard]] SignedChange sign_key_change(PeerIndex validator, bool is_sole, Duration lifetime = 1h);
@@ -23,6 +26,11 @@ class Operators final : public HostObserver {
   void start_changes(Duration interval);
   // The changes from now on can include one new key, of an honest host. Returns once it is running or has expired.
   void replace_key_during(const std::function<void()>& run_phase);
+  // Upgrades most hosts, and lets the changes activate the next rules version during `run_phase`. Then upgrades the
+  // rest.
+  void upgrade_rules_during(const std::function<void()>& run_phase);
+  // Restarts the host, if it is running, with a program that supports the rules up to `version`.
+  static void install_program(Host& host, RulesVersion version);
   void stop_changes() { interval_.reset(); }
   // If set, it is asked whether a host may restart with an empty disk.
   std::function<bool(Host&)> try_erase_disk;
@@ -30,6 +38,9 @@ class Operators final : public HostObserver {
  private:
   [[nodiscard]] const Chain& get_chain() const { return cluster_.get_epochs().get_latest_chain(); }
   [[nodiscard]] bool has_current_key(const Host& host) const;
+  [[nodiscard]] PublicKey create_key();
+  // The update can be invalid.
+  [[nodiscard]] exchange::UpdateExchange draw_exchange_update();
   void submit_random_change();
   void restart_replaced_hosts();
 
@@ -38,6 +49,7 @@ class Operators final : public HostObserver {
   std::map<PublicKey, const crypto::Signer*> signers_;
   std::optional<Duration> interval_;
   std::optional<PeerIndex> replaced_validator_;
+  bool is_upgrading_ = false;
   MonotonicTime key_change_end_time_;
   std::vector<SignedChange> submitted_changes_;
 };

@@ -5,7 +5,7 @@
 namespace furrow::sim {
 
 ReferenceExecutor::ReferenceExecutor(const Chain& chain, const crypto::Verifier& verifier)
-    : context_{chain, 0, signer_, verifier, *this, metrics_, 0},
+    : context_{chain, 0, signer_, verifier, *this, metrics_, 0, kDefaultUplinkBytesPerS, kRulesVersion + 1},
       executor_{execution::make_executor(context_)},
       batch_checker_{execution::make_batch_checker(context_)},
       hasher_{execution::make_hasher(context_)} {

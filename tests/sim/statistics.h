@@ -19,6 +19,8 @@ struct Statistics {
   std::uint64_t equivocation_reports = 0;
   std::uint64_t epochs = 0;
   std::uint64_t replaced_keys = 0;
+  std::uint64_t exchange_changes = 0;
+  std::uint64_t rules_activations = 0;
   std::uint64_t hidden_certificates = 0;
   std::uint64_t executed_requests = 0;
   std::uint64_t refused_requests = 0;
@@ -43,11 +45,11 @@ struct Statistics {
   std::uint64_t max_block_kib = 0;
   std::uint64_t max_heap_mib = 0;
   FURROW_RECORD(Statistics, events, simulated_ms, committed_blocks, discarded_shadow_states, process_starts,
-                disk_losses, snapshot_restores, equivocation_reports, epochs, replaced_keys, hidden_certificates,
-                executed_requests, refused_requests, invalid_signatures, rejected_false_replies, fills, liquidations,
-                funding_events, heals, max_resume_ms, byzantine_heals, max_byzantine_resume_ms, stable_phases,
-                max_order_gap_ms, max_order_latency_ms, byzantine_demotions, honest_demotions, hand_overs,
-                hand_over_suspensions, max_block_kib, max_heap_mib)
+                disk_losses, snapshot_restores, equivocation_reports, epochs, replaced_keys, exchange_changes,
+                rules_activations, hidden_certificates, executed_requests, refused_requests, invalid_signatures,
+                rejected_false_replies, fills, liquidations, funding_events, heals, max_resume_ms, byzantine_heals,
+                max_byzantine_resume_ms, stable_phases, max_order_gap_ms, max_order_latency_ms, byzantine_demotions,
+                honest_demotions, hand_overs, hand_over_suspensions, max_block_kib, max_heap_mib)
 };
 
 inline void raise_maximum(std::uint64_t& maximum, std::uint64_t value) { maximum = std::max(maximum, value); }

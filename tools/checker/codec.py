@@ -150,13 +150,13 @@ def _make_variant_decoder(variant_name: str) -> Decoder:
     return decode_event if variant_name == "Event" else decode_variant
 
 
-_BLOCK_TYPES = {b"\0\0": "ClosingBlock", b"\0\2": "Version2Block"} | dict.fromkeys(
-    (b"\0\3", b"\0\4", b"\0\5"), "Version3Block"
-)
+_BLOCK_TYPES = {b"\0\0": "ClosingBlock", b"\0\2": "Version2Block"}
 
 
 def _decode_block(data: bytes, offset: int) -> tuple[Record, int]:
-    block, offset = get_decoder(_BLOCK_TYPES.get(bytes(data[offset : offset + 2]), "Version1Block"))(data, offset)
+    prefix = bytes(data[offset : offset + 2])
+    type_name = _BLOCK_TYPES.get(prefix, "Version3Block" if prefix.startswith(b"\0") else "Version1Block")
+    block, offset = get_decoder(type_name)(data, offset)
     return {"rules_version": 1} | block, offset
 
 

@@ -9,6 +9,7 @@ from .native import verify_signature
 
 CHANGE_DOMAIN = 28
 CLOSING_MARKER = 32767
+FIRST_EPOCH_RULES_VERSION = 5
 
 
 def find_closing_height(vote_data: Record) -> int | None:
@@ -25,6 +26,11 @@ class Epoch:
     operator_keys: list[bytes | None]  # None stands for the validator's key.
     change_counts: Counter[int | None] = field(default_factory=Counter)  # By sole_operator.
     exchange_update: Record | None = None  # Its first block applies that.
+    rules_version: int = FIRST_EPOCH_RULES_VERSION
+
+    def allows_rules_version(self, version: int) -> bool:
+        """Epoch 0 also has the blocks of the releases without epochs."""
+        return version == self.rules_version or (self.root_height == 0 and version < self.rules_version)
 
     def verify_change(self, chain_id: bytes, quorum: int, block: Record) -> None:
         change, signatures = block["epoch_end"]["change"], block["epoch_end"]["signatures"]
@@ -46,8 +52,11 @@ class Epoch:
             )
             require(is_own, f"operator {sole_operator} alone changed more than its validator")
         new_keys = {entry[name] for entry in list_validator_updates(block) for name in ("public_key", "operator_key")}
-        if update := find_exchange_update(block):
+        if update := find_operation(block, "UpdateExchange"):
             new_keys.update(update["add_oracle_keys"], update["add_bridge_keys"])
+        if activation := find_operation(block, "ActivateRules"):
+            require(activation["rules_version"] == self.rules_version + 1, "it activates another than the next version")
+            require(len(change["operations"]) == 1, "the activation has further operations")
         require(new_keys - {None} <= signers, "a new key did not sign the change")
         require(change["sequence"] == self.change_counts[sole_operator], "the change is out of sequence")
         require(block["time_ms"] <= change["deadline_ms"], "the change had expired")
@@ -56,7 +65,9 @@ class Epoch:
     def make_successor(self, block_id: bytes, block: Record) -> "Epoch":
         counts = self.change_counts + Counter([block["epoch_end"]["change"]["sole_operator"]])
         epoch = Epoch(block_id, block["height"], self.public_keys.copy(), self.operator_keys.copy(), counts)
-        epoch.exchange_update = find_exchange_update(block)
+        epoch.exchange_update = find_operation(block, "UpdateExchange")
+        activation = find_operation(block, "ActivateRules")
+        epoch.rules_version = activation["rules_version"] if activation else self.rules_version
         for update in list_validator_updates(block):
             index = update["index"]
             epoch.public_keys[index] = update["public_key"] or epoch.public_keys[index]
@@ -64,9 +75,9 @@ class Epoch:
         return epoch
 
 
-def find_exchange_update(block: Record) -> Record | None:
+def find_operation(block: Record, type_name: str) -> Record | None:
     operations = block["epoch_end"]["change"]["operations"]
-    return next((entry for entry in operations if entry["type"] == "UpdateExchange"), None)
+    return next((entry for entry in operations if entry["type"] == type_name), None)
 
 
 def list_validator_updates(block: Record) -> list[Record]:

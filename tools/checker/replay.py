@@ -107,6 +107,11 @@ def _prepare_blocks(headers: list[Record], directory: Path) -> tuple[Path, Summa
         block = full_block["block"]
         is_consistent = (block["height"], block["time_ms"]) == (header["height"], header["time_ms"])
         summary.check_promise(Promise.COMMON_PREFIX, is_consistent, f"header {header['height']} differs from its block")
+        summary.check_promise(
+            Promise.CORRECT_EXECUTION,
+            cluster.chain.list_epochs_below(block["height"])[0].allows_rules_version(block["rules_version"]),
+            f"height {block['height']} has rules version {block['rules_version']}, which is not its epoch's",
+        )
         requests.append(_select_requests(cluster.chain, header, full_block, summary))
         reduced_receipts.append(reduce_receipts(block, requests[-1], receipts))
     path = directory / str(headers[0]["height"])

@@ -102,6 +102,7 @@ RECORDS = {
     "ClosingBlock": "marker:u8 closing_marker:u8 epoch_end:EpochEnd rules_version:u32 height:u64 time_ms:u64 "
     "proposer:u16 parent_height:u64 parent_id:bytes32 batches:BatchReference[] successor:u16?",
     "UpdateValidator": "index:u16 name:string? public_key:bytes32? operator_key:bytes32? address:string?",
+    "ActivateRules": "rules_version:u32 min_signal_count:u16",
     "MarketUpdate": "symbol:string is_halted:bool? delisting_time_ms:u64? initial_margin_ppm:i32? "
     "maintenance_margin_ppm:i32? maker_fee_ppm:i32? taker_fee_ppm:i32? liquidation_fee_ppm:i32? "
     "max_funding_rate_ppm:i32? price_band_ppm:i32? impact_notional_micros:u64? max_open_interest:u64? "
@@ -205,7 +206,7 @@ VARIANTS = {
     "ServerFrame": "AcceptedFrame RefusedFrame PendingFrame RetractedFrame CommittedFrame ExpiredFrame UnknownFrame "
     "SubscribedFrame StreamFrame PendingStreamFrame UnsubscribedFrame FinalityFrame",
     "SignedStatement": "SignedBlockId Vote",
-    "ChangeOperation": "UpdateValidator UpdateExchange",
+    "ChangeOperation": "UpdateValidator UpdateExchange ActivateRules",
 }
 
 ENUMERATIONS = {

@@ -42,13 +42,31 @@ void ChangePool::add_change(PeerIndex sender, SignedChange signed_change, Instan
     context_.outbox.send_to_peers(links_.get_connected_peers(), entry->second.signed_change);
 }
 
+void ChangePool::record_signal(PeerIndex peer, RulesSignal signal) {
+  signals_.erase(peer);
+  if (is_later_version(signal.max_rules_version)) signals_[peer] = signal.max_rules_version;
+}
+
+std::uint16_t ChangePool::get_signal_count() const {
+  return static_cast<std::uint16_t>(signals_.size() + (is_later_version(context_.max_rules_version) ? 1 : 0));
+}
+
+bool ChangePool::awaits_signals(const Change& change) const {
+  const ActivateRules* const activation = find_rules_activation(change);
+  return activation != nullptr &&
+         (!is_later_version(context_.max_rules_version) || get_signal_count() < activation->min_signal_count);
+}
+
 void ChangePool::handle_new_link(PeerIndex peer) const {
+  if (is_later_version(context_.max_rules_version))
+    context_.outbox.send_to_peer(peer, RulesSignal{context_.max_rules_version});
   for (const auto& [authority, entry] : entries_) {
     if (entry.is_submitted_here) context_.outbox.send_to_peer(peer, entry.signed_change);
   }
 }
 
 void ChangePool::start_epoch(UnixTimeMs now_ms) {
+  std::erase_if(signals_, [&](const auto& signal) { return !is_later_version(signal.second); });
   std::erase_if(entries_, [&](const auto& entry) {
     return !verify_change(context_.chain, context_.verifier, entry.second.signed_change, now_ms);
   });
@@ -57,7 +75,8 @@ void ChangePool::start_epoch(UnixTimeMs now_ms) {
 std::optional<EpochEnd> ChangePool::make_epoch_end(const VoteData& parent, UnixTimeMs time_ms, MonotonicTime now) {
   std::erase_if(entries_, [&](const auto& entry) { return time_ms > entry.second.signed_change.change.deadline_ms; });
   for (const auto& [authority, entry] : entries_) {
-    if (now >= entry.proposal_time && validate_change(context_.chain, entry.signed_change.change, time_ms))
+    if (now >= entry.proposal_time && !awaits_signals(entry.signed_change.change) &&
+        validate_change(context_.chain, entry.signed_change.change, time_ms))
       return EpochEnd{entry.signed_change, list_carried_demotions(entry.signed_change.change, parent)};
   }
   return std::nullopt;

@@ -42,7 +42,8 @@ class SafetyRules {
   // After a start, no vote or proposal is signed in at most this many terms, counting the current one.
   static constexpr std::uint64_t kAbstainedTermCount = 2;
 
-  SafetyRules(const Chain& chain, PeerIndex self, const crypto::Signer& signer, const crypto::Verifier& verifier);
+  SafetyRules(const Chain& chain, PeerIndex self, const crypto::Signer& signer, const crypto::Verifier& verifier,
+              RulesVersion max_rules_version = kRulesVersion);
 
   void load_record(SafetyRecord record);
   [[nodiscard]] const SafetyRecord& get_record() const { return record_; }
@@ -117,6 +118,7 @@ class SafetyRules {
   PeerIndex self_;
   const crypto::Signer& signer_;
   const crypto::Verifier& verifier_;
+  RulesVersion max_rules_version_;
   LeaderSchedule schedule_{chain_};
   SafetyRecord record_;
   bool is_recovering_ = true;

@@ -54,7 +54,7 @@ class UpgradingState final : public StateMachine {
 
   // No quorum certifies a block of an earlier version than its parent's, so the result of such a block is never used.
   void begin_block(const BlockContent& block) override {
-    const RulesVersion layout_version = migration::get_layout_version(block.rules_version);
+    const RulesVersion layout_version = migration::get_layout_version(std::min(block.rules_version, kRulesVersion));
     if (has_unused_conversion() && stages_.back().version != layout_version) stages_.pop_back();
     if (stages_.back().version < layout_version) convert_state(block.rules_version);
     ++stages_.back().block_count;

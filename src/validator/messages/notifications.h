@@ -81,7 +81,8 @@ struct ConsensusStatus {
   bool is_voting = false;     // The terms in which the start-up rule abstains have passed.
   bool has_quorum_links = false;
   ChainHealth health = ChainHealth::no_quorum;
-  Height committed_height;  // The highest that a certificate commits. Execution may be behind it.
+  Height committed_height;         // The highest that a certificate commits. Execution may be behind it.
+  std::uint16_t signal_count = 0;  // The validators that support a later rules version than the epoch's.
   bool operator==(const ConsensusStatus&) const = default;
 };
 

@@ -65,7 +65,14 @@ class UpdateExchange:
     deposit_id_floor: U64 | None
 
 
-ChangeOperation = UpdateValidator | UpdateExchange
+@dataclass(slots=True)
+class ActivateRules:
+    JSON_TYPE = "activate_rules"
+    rules_version: U32
+    min_signal_count: U16
+
+
+ChangeOperation = UpdateValidator | UpdateExchange | ActivateRules
 
 
 @dataclass(slots=True)

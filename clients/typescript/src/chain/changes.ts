@@ -28,7 +28,8 @@ function updateExchange(config: Genesis, update: UpdateExchange): Genesis {
 }
 
 function applyOperation(config: Genesis, operation: ChangeOperation): Genesis {
-  return operation.type === "update_validator" ? updateValidator(config, operation) : updateExchange(config, operation);
+  if (operation.type === "update_validator") return updateValidator(config, operation);
+  return operation.type === "update_exchange" ? updateExchange(config, operation) : config;
 }
 
 export function applyOperations(config: Genesis, operations: ChangeOperation[]): Genesis {

@@ -775,7 +775,13 @@ export interface UpdateExchange {
   depositIdFloor: bigint | null;
 }
 
-export type ChangeOperation = UpdateValidator | UpdateExchange;
+export interface ActivateRules {
+  type: "activate_rules";
+  rulesVersion: number;
+  minSignalCount: number;
+}
+
+export type ChangeOperation = UpdateValidator | UpdateExchange | ActivateRules;
 
 export interface Change {
   soleOperator: number | null;
@@ -1135,6 +1141,7 @@ export interface NamedTypes {
   MarketConfig: MarketConfig;
   MarketUpdate: MarketUpdate;
   UpdateExchange: UpdateExchange;
+  ActivateRules: ActivateRules;
   ChangeOperation: ChangeOperation;
   Change: Change;
   ChangeSignature: ChangeSignature;
@@ -1774,9 +1781,14 @@ export const TYPE_LAYOUTS: Record<string, TypeLayout> = {
     },
     tag: "update_exchange",
   },
+  ActivateRules: { kind: "record", fields: { rulesVersion: "u32", minSignalCount: "u16" }, tag: "activate_rules" },
   ChangeOperation: {
     kind: "variant",
-    alternatives: { update_validator: "UpdateValidator", update_exchange: "UpdateExchange" },
+    alternatives: {
+      update_validator: "UpdateValidator",
+      update_exchange: "UpdateExchange",
+      activate_rules: "ActivateRules",
+    },
   },
   Change: {
     kind: "record",

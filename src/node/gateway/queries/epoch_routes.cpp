@@ -19,10 +19,11 @@ struct AcceptedChange {
   FURROW_RECORD(AcceptedChange, change_id)
 };
 
-HttpResponse make_epoch_page(const SharedEpochs& epochs, EpochNumber first_number) {
+HttpResponse make_epoch_page(const SharedEpochs& epochs, std::uint16_t signal_count, EpochNumber first_number) {
   const Chain& chain = epochs->get_latest_chain();
   const Epoch& epoch = chain.get_epoch();
-  EpochPage page{epoch.number, epoch.id, epoch.root_height, get_next_sequence(chain, std::nullopt)};
+  EpochPage page{epoch.number,        epoch.id,    epoch.root_height, get_next_sequence(chain, std::nullopt),
+                 epoch.rules_version, signal_count};
   for (PeerIndex index = 0; chain.is_validator(index); ++index) {
     const GenesisValidator& validator = chain.get_genesis().validators[index];
     const auto address = epoch.addresses.find(index);
@@ -85,7 +86,8 @@ void add_epoch_routes(Router& router, Environment& environment) {
         if (!environment.is_open()) return respond(make_error_response(ErrorCode::recovering));
         if (!environment.can_queue_job(*request.share)) return respond(make_error_response(ErrorCode::overloaded));
         const auto make_work = [&environment, parameters] {
-          return std::bind_front(make_epoch_page, environment.epochs, parameters.from);
+          return std::bind_front(make_epoch_page, environment.epochs, environment.consensus.signal_count,
+                                 parameters.from);
         };
         environment.queries.queue_job(request.share, make_work, std::move(respond));
       });

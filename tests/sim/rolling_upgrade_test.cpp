@@ -1,0 +1,98 @@
+#include <gtest/gtest.h>
+
+#include "sim/operators.h"
+#include "sim/running_cluster.h"
+#include "storage/epoch_file.h"
+
+namespace furrow::sim {
+namespace {
+
+constexpr RulesVersion kNextVersion = kRulesVersion + 1;
+
+// Seven validators, of which two may fail. Snapshots are frequent, so restarts restore them.
+class RollingUpgradeTest : public testing::Test {
+ protected:
+  void install_programs(std::initializer_list<HostIndex> hosts, RulesVersion version) {
+    for (const HostIndex index : hosts) {
+      Operators::install_program(cluster.get_host(index), version);
+      run.expect_recovery();
+    }
+  }
+
+  void submit_activation(HostIndex host, std::uint16_t min_signal_count) {
+    Operators::submit_change(cluster.get_host(host),
+                             operators.sign_operation(ActivateRules{kNextVersion, min_signal_count}));
+    run.simulator.run_for(2s);
+  }
+
+  void send_false_signals(HostIndex liar) {
+    for (PeerIndex peer = 0; peer < 7; ++peer) {
+      if (peer != liar) cluster.get_host(liar).get_outbox().send_to_peer(peer, RulesSignal{kNextVersion});
+    }
+  }
+
+  [[nodiscard]] RulesVersion get_active_version() const {
+    return cluster.get_epochs().get_latest_chain().get_epoch().rules_version;
+  }
+
+  RunningCluster run{{.validator_count = 7, .validator = {.storage = {.snapshot_interval_blocks = 20}}}};
+  Cluster& cluster = run.cluster;
+  Operators operators{cluster};
+};
+
+TEST_F(RollingUpgradeTest, ActivatesWithTheLastNeededSignalAndForgetsThatOfARollback) {
+  install_programs({0, 1, 2, 3, 4}, kNextVersion);
+  submit_activation(0, 6);
+  install_programs({4}, kRulesVersion);
+  install_programs({5}, kNextVersion);
+  cluster.expect_stable_service(2s);
+  EXPECT_EQ(cluster.get_host(6).get_view().consensus.signal_count, 5);
+  EXPECT_EQ(get_active_version(), kRulesVersion);
+
+  Operators::install_program(cluster.get_host(4), kNextVersion);
+  cluster.expect_progress("the stop of the outdated host", 5s, [&] { return !cluster.get_host(6).is_running(); });
+  EXPECT_EQ(get_active_version(), kNextVersion);
+  cluster.expect_new_commit({&cluster.get_host(0)});
+  EXPECT_EQ(cluster.get_host(0).get_view().consensus.signal_count, 0);
+  install_programs({6}, kNextVersion);
+}
+
+TEST_F(RollingUpgradeTest, AnOutdatedHostStopsWhateverItsDiskHolds) {
+  install_programs({0, 1, 2, 3, 4, 5, 6}, kNextVersion);
+  Host& host = cluster.get_host(6);
+  const SimulatedDisk::Image old_image = host.get_disk().copy_image();
+  submit_activation(0, 7);
+  operators.start_changes(200ms);
+  run.simulator.run_for(3s);
+  operators.stop_changes();
+  ASSERT_EQ(get_active_version(), kNextVersion);
+  const SimulatedDisk::Image current_image = host.get_disk().copy_image();
+  SimulatedDisk::Image image_without_epochs = current_image;
+  ASSERT_EQ(image_without_epochs.erase(storage::kEpochFileName), 1U);
+
+  host.set_max_rules_version(kRulesVersion);
+  for (const SimulatedDisk::Image& image : {current_image, image_without_epochs, old_image, SimulatedDisk::Image{}}) {
+    host.replace_disk(image);
+    host.start_process();
+    cluster.expect_progress("the stop of the outdated host", 5s, [&] { return !host.is_running(); });
+  }
+  install_programs({6}, kNextVersion);
+}
+
+TEST_F(RollingUpgradeTest, FalseSignalsActivateNothingThatAQuorumLacks) {
+  install_programs({0, 1, 2, 3}, kNextVersion);
+  send_false_signals(5);
+  send_false_signals(6);
+  submit_activation(0, 6);
+  EXPECT_EQ(cluster.get_host(0).get_view().consensus.signal_count, 6);
+  run.simulator.run_for(10s);
+  EXPECT_EQ(get_active_version(), kRulesVersion);
+  EXPECT_TRUE(std::ranges::all_of(cluster.get_hosts(), [](const auto& host) { return host->is_running(); }));
+
+  for (const HostIndex index : {4, 5, 6}) Operators::install_program(cluster.get_host(index), kNextVersion);
+  cluster.expect_progress("the activation", 10s, [&] { return get_active_version() == kNextVersion; });
+  run.expect_recovery();
+}
+
+}  // namespace
+}  // namespace furrow::sim
