@@ -837,6 +837,7 @@ components:
         - $ref: '#/components/schemas/FinalityFrame'
         - $ref: '#/components/schemas/StateFrame'
         - $ref: '#/components/schemas/CandleFrame'
+        - $ref: '#/components/schemas/SkippedFrame'
     SignedStatement:
       oneOf:
         - $ref: '#/components/schemas/SignedBlockId'
@@ -1780,6 +1781,14 @@ components:
         receipts: {type: array, items: {$ref: '#/components/schemas/Receipt'}}
         finality: {$ref: '#/components/schemas/FinalityProof'}
         pages: {type: array, items: {$ref: '#/components/schemas/PageProof'}}
+        request_ids: {type: array, items: {$ref: '#/components/schemas/bytes24'}}
+    SkippedFrame:
+      type: object
+      additionalProperties: false
+      required: [type, status, request_ids]
+      properties:
+        type: {const: skipped}
+        status: {const: pending}
         request_ids: {type: array, items: {$ref: '#/components/schemas/bytes24'}}
     ExpiredFrame:
       type: object

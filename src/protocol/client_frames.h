@@ -279,8 +279,16 @@ struct CandleFrame {
   FURROW_RECORD(CandleFrame, stream, height, time_ms, is_complete, candles)
 };
 
+// Status `pending`, unproven: a committed block has skipped these requests of sessions, and this validator no longer
+// holds them. Another copy or a resend can still execute. It follows that block's CommittedFrame.
+struct SkippedFrame {
+  static constexpr std::string_view kName = "skipped";
+  std::vector<RequestId> request_ids;
+  FURROW_RECORD(SkippedFrame, request_ids)
+};
+
 using ServerFrame = std::variant<AcceptedFrame, RefusedFrame, PendingFrame, RetractedFrame, CommittedFrame,
                                  ExpiredFrame, UnknownFrame, SubscribedFrame, StreamFrame, PendingStreamFrame,
-                                 UnsubscribedFrame, FinalityFrame, StateFrame, CandleFrame>;
+                                 UnsubscribedFrame, FinalityFrame, StateFrame, CandleFrame, SkippedFrame>;
 
 }  // namespace furrow

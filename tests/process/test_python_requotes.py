@@ -8,7 +8,7 @@ import time
 import pytest
 
 import furrow
-from furrow import frames
+from furrow import answers, frames
 from python_client_support import Proxy, create_funded_keys, decode_request, run_with_proxies
 
 REQUOTE_INTERVAL_S = 0.02
@@ -44,6 +44,20 @@ class LossyProxy(Proxy):
         await asyncio.sleep(IN_FLIGHT_COUNT * REQUOTE_INTERVAL_S)
         if not socket.closed:
             await super().forward_server_frame(frame, socket)
+
+
+class CancelDroppingProxy(Proxy):
+    """The first such proxy to get a request claims to accept it, and drops it."""
+
+    def __init__(self, chain_id, dropped_ids):
+        super().__init__()
+        self.chain_id, self.dropped_ids = chain_id, dropped_ids
+
+    async def forward_client_frame(self, frame, upstream, socket):
+        if isinstance(frame, frames.SubmitFrame) and not self.dropped_ids:
+            self.dropped_ids.append(decode_request(self.chain_id, frame.requests.pop(0)).request_id)
+            await self.forward_server_frame(frames.AcceptedFrame(self.dropped_ids), socket)
+        await super().forward_client_frame(frame, upstream, socket)
 
 
 def make_requote(index, style):
@@ -91,3 +105,19 @@ def test_maker_keeps_quoting_and_its_last_cancel_all_leaves_no_order(localnet, s
     for start_index in range(0, REQUOTE_COUNT, IN_FLIGHT_COUNT):
         window = outcomes[start_index : start_index + IN_FLIGHT_COUNT]
         assert sum(isinstance(outcome, furrow.Result) for outcome in window) >= len(window) / 2, (start_index, window)
+
+
+def test_requotes_behind_a_lost_cancel_are_resent_without_a_timeout(localnet, monkeypatch):
+    monkeypatch.setattr(answers, "MIN_RESULT_TIMEOUT_S", 3600)
+    (key,) = create_funded_keys(localnet, 1)
+    chain_id, dropped_ids = furrow.load_genesis(localnet.genesis_file).chain_id, []
+    proxies = [CancelDroppingProxy(chain_id, dropped_ids) for _ in localnet.validators]
+
+    async def send_requotes(client):
+        requests = [client.sign_actions(*make_requote(index, "by_id")) for index in range(10)]
+        await asyncio.gather(*[await client.submit_request(request) for request in requests])
+        return sorted(order.client_order_id for order in await client.fetch_open_orders())
+
+    settings = {"failover_timeout_s": 3600, "order_lifetime_s": 30}
+    assert run_with_proxies(localnet, key, proxies, send_requotes, **settings) == [20, 21]
+    assert len(dropped_ids) == 1

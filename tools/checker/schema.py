@@ -129,6 +129,10 @@ RECORDS = {
     "CommittedFrame": "finality:FinalityProof pages:PageProof[] request_ids:bytes24[]",
     "ExpiredFrame": "request_ids:bytes24[]",
     "UnknownFrame": "request_ids:bytes24[]",
+    "SkippedFrame": "request_ids:bytes24[]",
+    # No recorder subscribes to these two, so they only reserve their indexes.
+    "StateFrame": "",
+    "CandleFrame": "",
     "ConfigureFrame": "finality_interval_ms:u32 book_interval_ms:u32 omit_repeated_signatures:bool",
     "FinalityFrame": "finality:FinalityProof",
     # Frames of streams.
@@ -204,7 +208,8 @@ VARIANTS = {
     "ClientFrame": "SubmitFrame WatchFrame SubscribeFrame UnsubscribeFrame ConfigureFrame",
     "Stream": "AccountStream BookStream TradeStream PriceStream",
     "ServerFrame": "AcceptedFrame RefusedFrame PendingFrame RetractedFrame CommittedFrame ExpiredFrame UnknownFrame "
-    "SubscribedFrame StreamFrame PendingStreamFrame UnsubscribedFrame FinalityFrame",
+    "SubscribedFrame StreamFrame PendingStreamFrame UnsubscribedFrame FinalityFrame StateFrame CandleFrame "
+    "SkippedFrame",
     "SignedStatement": "SignedBlockId Vote",
     "ChangeOperation": "UpdateValidator UpdateExchange ActivateRules",
 }

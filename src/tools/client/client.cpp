@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMaintenanceInterval = 50ms;
 // A longer route is scanned once in each kMaintenanceInterval. A scan for each answer would take quadratic time.
-constexpr std::size_t kMaxPromptlyScannedCount = 64;
+constexpr std::size_t kMaxShortRouteLength = 64;
 // A commit takes at most this many block intervals while the leaders are correct.
 constexpr int kCommitIntervalCount = 4;
 // A route waits before each attempt once this many endpoints have declined it. The delay grows up to the maximum.
@@ -20,6 +20,8 @@ constexpr Duration kMaxRetryDelay = 1s;
 constexpr std::uint32_t kFinalityIntervalMs = 1'000;
 // For this long after a submission, a presigned request can name an executed number in `after` and still be sent as is.
 constexpr Duration kAccountRetention = 5s;
+
+bool is_long(const Route& route) { return route.requests.size() > kMaxShortRouteLength; }
 
 std::vector<EndpointIndex> list_excluded_endpoints(const Route& route) {
   std::vector<EndpointIndex> excluded = route.requests.front().list_reporting_endpoints();
@@ -149,7 +151,7 @@ void Client::update_routes(MonotonicTime now) {
     const RouteId route_id = changed_routes_.extract(changed_routes_.begin()).value();
     if (const Route* route = find_route(route_id); route != nullptr && route->is_declined()) {
       move_route(route_id, now, false);
-    } else if (route != nullptr && route->requests.size() > kMaxPromptlyScannedCount) {
+    } else if (route != nullptr && is_long(*route)) {
       deferred_routes_.insert(route_id);
     } else {
       send_due_requests(route_id, now);
@@ -172,7 +174,9 @@ void Client::move_route(RouteId route_id, MonotonicTime now, bool is_endpoint_lo
   if (entry == routes_.end()) return;
   Route& route = entry->second;
   for (OpenRequest& request : route.requests) {
-    if (is_endpoint_lost || request.answer != Answer::accepted) route.set_answer(request, Answer::unsent);
+    // A later request of the session could overtake one that stayed, which would then never execute.
+    if (is_endpoint_lost || request.account != nullptr || request.answer != Answer::accepted)
+      route.set_answer(request, Answer::unsent);
   }
   if (route.endpoint) route.failed_endpoints.push_back(*route.endpoint);
   ++route.failure_count;
@@ -185,7 +189,7 @@ void Client::move_route(RouteId route_id, MonotonicTime now, bool is_endpoint_lo
     if (route.unanswered_copy_count > 0) delay = kMaxRetryDelay;
     if (route.is_cancel_due()) delay = {};
   }
-  route.has_declined_request = false;
+  route.has_declined_request = route.is_draining = false;
   route.endpoint.reset();
   route.attempt_time = now + delay;
   if (delay == Duration{}) return start_attempt(route_id, now);
@@ -284,24 +288,39 @@ void Client::run_maintenance(bool was_delayed) {
   });
 }
 
-// A block skips the request of a single session without any answer, so a session that retries has the measured timeout.
+// An endpoint can drop the request of a single session, so a session that retries has the measured timeout.
 // Any other route moves that early only with all routes of a slow endpoint, which limits the resends under overload.
 Duration Client::get_route_timeout(const Route& route) const {
   if (!has_substitutes(route.requests.front())) return options_.resend_timeout;
   return std::min(get_result_timeout(), options_.resend_timeout);
 }
 
+// While the whole chain is slow, resending bulk traffic only adds load. The commit of a later request shows that the
+// endpoint is the cause. So may a long time without any commit.
+bool Client::is_overdue(const Route& route, MonotonicTime now) const {
+  if (!route.endpoint) return now >= route.attempt_time;
+  const Duration timeout = get_route_timeout(route) * (1 << route.timeout_count);
+  if (now < route.attempt_time + timeout) return false;
+  return requests_.size() <= kMaxShortRouteLength || latest_committed_start_time_ > route.attempt_time + timeout / 2 ||
+         now >= std::max(route.attempt_time, latest_commit_time_) + 2 * timeout;
+}
+
 void Client::check_routes(MonotonicTime now) {
   const Duration result_timeout = get_result_timeout();
+  // A long route is costly to move, so each of its commits extends this deadline.
+  const auto get_result_deadline = [&](const Route& route) {
+    const MonotonicTime start_time =
+        is_long(route) ? std::max(route.attempt_time, route.commit_time) : route.attempt_time;
+    return start_time + result_timeout * (1 << route.timeout_count);
+  };
   std::vector<MonotonicTime> earliest_deadlines(options_.endpoints.size(), MonotonicTime::max());
   std::vector<RouteId> due_route_ids;
   for (const auto& [route_id, route] : routes_) {
-    const int backoff_factor = 1 << route.timeout_count;
-    if (now >= route.attempt_time + (route.endpoint ? get_route_timeout(route) * backoff_factor : Duration{})) {
+    if (is_overdue(route, now)) {
       due_route_ids.push_back(route_id);
     } else if (route.endpoint) {
       MonotonicTime& deadline = earliest_deadlines[*route.endpoint];
-      deadline = std::min(deadline, route.attempt_time + result_timeout * backoff_factor);
+      deadline = std::min(deadline, get_result_deadline(route));
     }
   }
 
@@ -315,7 +334,8 @@ void Client::check_routes(MonotonicTime now) {
     const bool is_silent = !pool_.probe_endpoint(endpoint, now, options_.min_resend_timeout);
     if (!(is_slow || is_silent) || !pool_.demote_endpoint(endpoint, now)) continue;
     for (const auto& [route_id, route] : routes_) {
-      if (route.endpoint == endpoint) due_route_ids.push_back(route_id);
+      if (route.endpoint == endpoint && (is_silent || !is_long(route) || now >= get_result_deadline(route)))
+        due_route_ids.push_back(route_id);
     }
   }
 

@@ -98,7 +98,7 @@ class Client {
   void update_routes(MonotonicTime now);
   void send_due_requests(RouteId route_id, MonotonicTime now);
   void start_attempt(RouteId route_id, MonotonicTime now);
-  // Unless `is_endpoint_lost`, the requests that it has accepted stay there.
+  // Unless `is_endpoint_lost`, the unordered requests that it has accepted stay there.
   void move_route(RouteId route_id, MonotonicTime now, bool is_endpoint_lost);
   [[nodiscard]] std::vector<OpenRequest*> select_requests(RouteId route_id,
                                                           const std::function<bool(const OpenRequest&)>& predicate);
@@ -110,6 +110,7 @@ class Client {
   void run_maintenance(bool was_delayed);
   void check_routes(MonotonicTime now);
   [[nodiscard]] Duration get_route_timeout(const Route& route) const;
+  [[nodiscard]] bool is_overdue(const Route& route, MonotonicTime now) const;
   void handle_connect(EndpointIndex endpoint);
   void handle_disconnect(EndpointIndex endpoint);
   [[nodiscard]] Duration get_result_timeout() const;
@@ -129,10 +130,12 @@ class Client {
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const CommittedFrame& frame);
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const ExpiredFrame& frame);
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const UnknownFrame& frame);
+  [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const SkippedFrame& frame);
   [[nodiscard]] Result<void> handle_frame(EndpointIndex endpoint, const FinalityFrame& frame);
   void handle_refusal(OpenRequest& request, EndpointIndex endpoint, const RefusedFrame& frame, MonotonicTime now);
   void handle_other_chain(EndpointIndex endpoint);
-  void record_answer(OpenVersion target, EndpointIndex endpoint, Answer answer);
+  // `can_drain` means that the endpoint has declined the request, but is expected to commit those that it holds.
+  void record_answer(OpenVersion target, EndpointIndex endpoint, Answer answer, bool can_drain = false);
   [[nodiscard]] bool is_retried(const OpenRequest& request) const;
   // Whether `request` is abandoned instead of waiting for a later attempt.
   [[nodiscard]] bool fails_before_delay(const OpenRequest& request) const;
@@ -181,6 +184,7 @@ class Client {
   std::vector<EndpointIndex> other_chain_endpoints_;
   LatencyEstimator commit_latency_;
   MonotonicTime latest_committed_start_time_;
+  MonotonicTime latest_commit_time_;
   MonotonicTime next_watch_check_time_;
   ClientCounters counters_;
   // Last, because the threads use the other members.

@@ -19,10 +19,11 @@ constexpr Duration kWrongAnswerAvoidance = 60s;
 constexpr Duration kMinAccountGrace = 1s;
 // A request is sent at least this often before a validator's outage ends it, unless every endpoint has one.
 constexpr std::uint16_t kMinOutageSendCount = 3;
-// The frames from this tag on, except FinalityFrame, concern subscriptions. They are not decoded, because an event can
-// take 100 times its encoded size.
+// The frames from this tag on, except FinalityFrame and SkippedFrame, concern subscriptions. They are not decoded,
+// because an event can take 100 times its encoded size.
 constexpr std::size_t kFirstStreamFrameTag = boost::mp11::mp_find<ServerFrame, SubscribedFrame>::value;
 constexpr std::size_t kFinalityFrameTag = boost::mp11::mp_find<ServerFrame, FinalityFrame>::value;
+constexpr std::size_t kSkippedFrameTag = boost::mp11::mp_find<ServerFrame, SkippedFrame>::value;
 // Every endpoint sends FinalityFrame. One that gains less block time is not worth its signature checks.
 constexpr UnixTimeMs kMinVerifiedTimeStepMs = 250;
 
@@ -52,7 +53,8 @@ const FinalityProof* find_finality(const ServerFrame& frame) {
 
 void Client::handle_message(EndpointIndex endpoint, ByteView message) {
   const bool is_expected =
-      !message.empty() && (message.front() < kFirstStreamFrameTag || message.front() == kFinalityFrameTag);
+      !message.empty() && (message.front() < kFirstStreamFrameTag || message.front() == kFinalityFrameTag ||
+                           message.front() == kSkippedFrameTag);
   auto frame = decode<ServerFrame>(is_expected ? message : ByteView{});
   if (!frame) return dispatch_frame(endpoint, make_error("unexpected or malformed frame of {} bytes", message.size()));
   const FinalityProof* const finality = find_finality(*frame);
@@ -95,7 +97,7 @@ void Client::dispatch_frame(EndpointIndex endpoint, const Result<ServerFrame>& f
   }
 }
 
-void Client::record_answer(OpenVersion target, EndpointIndex endpoint, Answer answer) {
+void Client::record_answer(OpenVersion target, EndpointIndex endpoint, Answer answer, bool can_drain) {
   OpenRequest& request = *target.request;
   if (target.version != &request.versions.back() || request.endpoint != endpoint || request.answer == Answer::unsent ||
       request.answer == Answer::declined)
@@ -103,6 +105,16 @@ void Client::record_answer(OpenVersion target, EndpointIndex endpoint, Answer an
   if (answer == Answer::declined && !has_substitutes(request) && is_near_expiry(request))
     return stop_sending(request, read_monotonic_time());
   Route& route = routes_.at(request.route_id);
+  // An open-loop session resends equal bytes. Leaders drop those while an uncommitted block holds them, even if it
+  // skips them, and every later request is then skipped again. Copies of its whole backlog would also add to an
+  // overload.
+  if (answer == Answer::declined && route.endpoint == endpoint) {
+    if (can_drain && !route.has_declined_request && request.account != nullptr && !has_substitutes(request)) {
+      route.is_draining = true;
+      route.attempt_time = read_monotonic_time();
+    }
+    route.is_draining &= can_drain;
+  }
   // A route that has left `endpoint` only resends the request.
   route.set_answer(request, answer == Answer::declined && route.endpoint != endpoint ? Answer::unsent : answer);
   if (answer == Answer::declined || route.is_declined()) changed_routes_.insert(request.route_id);
@@ -214,7 +226,7 @@ void Client::handle_refusal(OpenRequest& request, EndpointIndex endpoint, const 
     if (is_new_report && !is_confirmed) route.decline_count = 0;
     if (is_cancel_only(request.submission.request)) route.has_refused_cancel = true;
   }
-  record_answer({&request, &request.versions.back()}, endpoint, Answer::declined);
+  record_answer({&request, &request.versions.back()}, endpoint, Answer::declined, is_overload(code));
 }
 
 Result<void> Client::handle_frame(EndpointIndex /*endpoint*/, const PendingFrame& frame) {
@@ -247,7 +259,9 @@ Result<void> Client::handle_frame(EndpointIndex endpoint, const CommittedFrame& 
     if (request->is_accepted)
       earliest_start_time = std::min(earliest_start_time, is_from_last_send ? request->send_time : request->start_time);
     latest_committed_start_time_ = std::max(latest_committed_start_time_, request->start_time);
+    latest_commit_time_ = now;
     if (Route* route = find_route(request->route_id); route != nullptr && route->endpoint == endpoint) {
+      route->commit_time = now;
       route->failure_count = route->timeout_count = route->decline_count = 0;
       route->failed_endpoints.clear();
     }
@@ -291,6 +305,14 @@ Result<void> Client::handle_frame(EndpointIndex endpoint, const UnknownFrame& fr
       target.request->is_unknown = true;
       record_answer(target, endpoint, Answer::declined);
     }
+  }
+  return {};
+}
+
+Result<void> Client::handle_frame(EndpointIndex endpoint, const SkippedFrame& frame) {
+  for (const RequestId& id : frame.request_ids) {
+    if (const OpenVersion target = find_version(id); target.request != nullptr)
+      record_answer(target, endpoint, Answer::declined, true);
   }
   return {};
 }

@@ -51,6 +51,8 @@ std::vector<EndpointIndex> OpenRequest::list_reporting_endpoints() const {
 void Route::set_answer(OpenRequest& request, Answer answer) {
   if (request.answer == Answer::awaited) --awaited_count;
   if (answer == Answer::awaited) ++awaited_count;
+  if (request.answer == Answer::accepted) --accepted_count;
+  if (answer == Answer::accepted) ++accepted_count;
   if (answer == Answer::declined) has_declined_request = true;
   request.answer = answer;
 }

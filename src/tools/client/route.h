@@ -7,7 +7,8 @@ namespace furrow::client {
 
 using RouteId = std::uint64_t;
 
-// What an endpoint has said about the last version of a request. `declined` is `refused`, `expired` or `unknown`.
+// What an endpoint has said about the last version of a request. `declined` is `refused`, `skipped`, `expired` or
+// `unknown`.
 enum class Answer : std::uint8_t { unsent, awaited, accepted, declined };
 
 // Both decode `request`, so they are called only after a refusal or at a limit.
@@ -63,12 +64,14 @@ struct OpenRequest : VersionedRequest, RouteHook, WatchHook {
 // between validators together. That is for goodput only: a request that overtakes another of its session causes a skip.
 //
 // After a refusal the route sends nothing until the validator has answered every request, so that one frame can hold
-// all resends.
+// all resends. A *draining* route also waits until each accepted request has executed or been skipped.
 struct Route {
   boost::intrusive::list<OpenRequest, boost::intrusive::base_hook<RouteHook>> requests;
   std::uint32_t key = 0;       // The route key of its first request.
   MonotonicTime attempt_time;  // When the oldest request was sent or, without an endpoint, when to send it.
+  MonotonicTime commit_time;   // When `endpoint` last proved the commit of one of its requests.
   std::uint32_t awaited_count = 0;
+  std::uint32_t accepted_count = 0;
   std::optional<EndpointIndex> endpoint;
   // The endpoints of the failed attempts, the latest last. They are avoided until all others have failed too.
   std::vector<EndpointIndex> failed_endpoints;
@@ -77,6 +80,7 @@ struct Route {
   std::uint8_t timeout_count = 0;  // Consecutive, as are the counts before and after it.
   std::uint8_t decline_count = 0;
   bool has_declined_request = false;
+  bool is_draining = false;        // Implies `has_declined_request`.
   bool has_unsent_cancel = false;  // Since the start of the latest attempt, as is the next.
   bool has_refused_cancel = false;
 
@@ -84,7 +88,9 @@ struct Route {
   void remove_request(OpenRequest& request);
   [[nodiscard]] bool can_send() const { return endpoint && !has_declined_request; }
   // Whether `endpoint` has declined a request and answered all others.
-  [[nodiscard]] bool is_declined() const { return has_declined_request && awaited_count == 0; }
+  [[nodiscard]] bool is_declined() const {
+    return has_declined_request && awaited_count == 0 && (!is_draining || accepted_count == 0);
+  }
   // Whether the delay before the next attempt would hold back a cancel only because of other requests.
   [[nodiscard]] bool is_cancel_due() const { return has_unsent_cancel && !has_refused_cancel; }
 };

@@ -50,6 +50,7 @@ struct CommitWithheld {
 // but a later block can still execute another copy.
 struct RequestsIgnored {
   std::vector<RequestId> request_ids;
+  Height height;  // Of the block.
 };
 
 // From storage, once at start.

@@ -58,6 +58,32 @@ TEST_F(AdmissionPolicyTest, OnlyAClientWithFewUndecidedRequestsIsSmall) {
   EXPECT_TRUE(validator.was_last_client_small());
 }
 
+TEST_F(AdmissionPolicyTest, SenderOfASessionLearnsOfASkipAfterTheReceiptsOfItsBlock) {
+  const auto submit_session_request = [&](std::uint64_t number) {
+    EncodedRequest request = validator.make_request(30'000, FakeValidator::kTraderIndex,
+                                                    {exchange::PlaceOrder{}, exchange::Sequence{number, 0}});
+    EXPECT_EQ(submit_request(client, request), std::nullopt);
+    return request;
+  };
+  const EncodedRequest executed = submit_session_request(FakeValidator::kSessionNumber + 1);
+  const EncodedRequest skipped = submit_session_request(FakeValidator::kSessionNumber + 2);
+  const EncodedRequest unordered = submit_accepted_request();
+  TestWebSocket watcher{port};
+  watcher.send_frame(WatchFrame{{skipped.id}});
+  watcher.receive_frame<AcceptedFrame>();
+
+  validator.deliver_message(
+      RequestsIgnored{{skipped.id, unordered.id}, validator.append_block({{executed.id}}).height});
+  client.expect_no_frame();
+  validator.announce_commit();
+  EXPECT_THAT(client.receive_frame<CommittedFrame>().request_ids, ElementsAre(executed.id));
+  EXPECT_THAT(client.receive_frame<SkippedFrame>().request_ids, ElementsAre(skipped.id));
+  watcher.expect_no_frame();
+
+  validator.commit_block({{skipped.id}});
+  EXPECT_THAT(client.receive_frame<CommittedFrame>().request_ids, ElementsAre(skipped.id));
+}
+
 TEST_F(AdmissionPolicyTest, ResendOfASkippedRequestIsSubmittedAgainAndKeepsItsFirstWaiter) {
   const EncodedRequest request = submit_accepted_request();
   ignore_request(request);

@@ -51,6 +51,17 @@ TEST_F(HttpTest, WaitsForTheFinalStatusOnRequest) {
   EXPECT_EQ(response.get().get_field("/status"), "committed");
 }
 
+TEST_F(HttpTest, KeepsWaitingAfterASkip) {
+  const EncodedRequest request =
+      validator.make_request(30'000, FakeValidator::kTraderIndex, {exchange::Sequence{UINT64_MAX, 0}});
+  auto response = std::async(send_post, port, "/v1/requests?wait=true", format_request(request));
+  while (validator.list_submitted_ids().empty()) std::this_thread::yield();
+  submit_accepted_request();  // The mempool answers in order.
+  validator.deliver_message(RequestsIgnored{{request.id}});
+  validator.commit_block({{request.id}});
+  EXPECT_EQ(response.get().get_field("/status"), "committed");
+}
+
 TEST_F(HttpTest, SpeaksJsonOverAWebSocket) {
   TestWebSocket json_client{port, false};
   const EncodedRequest request = validator.make_request();

@@ -73,6 +73,17 @@ class ClientTest : public testing::Test {
     options_.endpoints.push_back(servers_.back().get_endpoint());
   }
 
+  // The server executes nothing. `make_answer` gets the number of each request, and the ids of all so far.
+  void add_claiming_server(std::function<Reply(std::uint64_t, const std::vector<RequestId>&)> make_answer) {
+    servers_.emplace_back([this, make_answer, ids = std::vector<RequestId>{}](const Bytes& bytes) mutable {
+      if (bytes.empty()) return Reply{};
+      const exchange::RequestBody body = decode<SignedRequest>(bytes)->body;
+      ids.push_back(make_request_id(compute_request_digest(verifier_.get_chain().get_id(), bytes), body.expiry_ms));
+      return make_answer(exchange::find_sequence(body)->number, ids);
+    });
+    options_.endpoints.push_back(servers_.back().get_endpoint());
+  }
+
   void add_order_refusing_server(ErrorCode code) {
     add_session_server(
         [code](const auto& body) { return contains_order(body.actions) ? std::optional{code} : std::nullopt; });
@@ -276,6 +287,72 @@ TEST_F(ClientTest, SuccessorOfADroppedCancelIsSignedAgain) {
   add_order_refusing_server(ErrorCode::overloaded);
   EXPECT_THAT(run_session({{exchange::CancelOrder{{1}}, exchange::PlaceOrder{}}, {exchange::CancelOrder{{2}}}}),
               ElementsAre(FinalStatus::refused, FinalStatus::committed));
+}
+
+// No timeout can expire in these tests.
+class SkipTest : public ClientTest, public testing::WithParamInterface<RetryPolicy> {
+ protected:
+  SkipTest() { options_.retry_policy = GetParam(); }
+
+  const std::vector<std::vector<exchange::Action>> requests_{{exchange::PlaceOrder{}}, {exchange::CancelAll{}}};
+};
+
+TEST_P(SkipTest, SkippedRequestsAreResentAtOnce) {
+  add_claiming_server([](std::uint64_t, const auto& ids) {
+    return Reply{{encode(ServerFrame{AcceptedFrame{{ids.back()}}}), encode(ServerFrame{SkippedFrame{{ids.back()}}})}};
+  });
+  add_session_server([](const auto&) { return std::nullopt; });
+  EXPECT_THAT(run_session(requests_), testing::Each(FinalStatus::committed));
+}
+
+TEST_P(SkipTest, AcceptedOrderMovesAheadOfItsRefusedSuccessor) {
+  add_claiming_server([](std::uint64_t number, const auto& ids) {
+    return number == 1 ? make_reply(AcceptedFrame{{ids.back()}})
+                       : make_reply(RefusedFrame{{ids.back()}, ErrorCode::no_quorum});
+  });
+  add_session_server([](const auto&) { return std::nullopt; });
+  EXPECT_THAT(run_session(requests_), testing::Each(FinalStatus::committed));
+}
+
+INSTANTIATE_TEST_SUITE_P(OpenLoopAndRetrying, SkipTest,
+                         testing::Values(RetryPolicy::none, RetryPolicy::all_but_orders));
+
+TEST_F(ClientTest, OpenLoopSessionResendsOnlyOnceItsAcceptedRequestsAreDecided) {
+  options_.retry_policy = RetryPolicy::none;
+  add_claiming_server([this](std::uint64_t number, const auto& ids) {
+    if (number == 1) return Reply{};
+    const exchange::Event event = exchange::SessionAdvanced{0};
+    return Reply{{encode(ServerFrame{AcceptedFrame{ids}}), encode(ServerFrame{SkippedFrame{{ids[1]}}}),
+                  encode(ServerFrame{make_commit({1}, read_unix_time_ms(), encode(event), ids[0])})}};
+  });
+  add_session_server([](const auto&) { return std::nullopt; });
+  EXPECT_THAT(run_session({{exchange::PlaceOrder{}}, {exchange::CancelAll{}}}), testing::Each(FinalStatus::committed));
+  EXPECT_THAT(get_executed_actions(), ElementsAre(exchange::CancelAll{}));
+}
+
+// Each request commits after a longer delay than the one before it, as in a chain that is late as a whole.
+TEST_F(ClientTest, BulkTrafficIsNotResentWhileRequestsCommitInOrder) {
+  constexpr std::size_t kRequestCount = 100;
+  constexpr std::size_t kSlowCommitCount = 30;
+  options_.resend_timeout = 1s;
+  std::vector<EncodedRequest> requests;
+  std::vector<Reply> replies;
+  for (std::uint64_t id = 0; id < kRequestCount; ++id) {
+    requests.push_back(make_request(1h, exchange::PlaceOrder{.client_order_id = {id}}));
+    replies.push_back(make_reply(make_commit({id + 1}, 1, {}, requests.back().id)));
+  }
+  servers_.emplace_back([replies, index = std::size_t{0}](const Bytes&) mutable {
+    if (index == kSlowCommitCount) return Reply{};
+    std::this_thread::sleep_for(50ms);
+    return replies[index++];
+  });
+  options_.endpoints.push_back(servers_.back().get_endpoint());
+  add_server({{}});
+  Client client{verifier_, options_, {.on_outcome = [](const Submission&, const Outcome&) {}}};
+  ASSERT_TRUE(client.connect_endpoints());
+  for (const EncodedRequest& request : requests) client.submit_request({request});
+  while (client.get_open_request_count() > kRequestCount - kSlowCommitCount) client.get_io_context().run_one();
+  EXPECT_EQ(client.get_counters().resend_count, 0U);
 }
 
 TEST_F(ClientTest, ResendsRefusedOrderBehindIndependentOrder) {

@@ -83,7 +83,7 @@ class AnswerHandler:
             case frames.ExpiredFrame():
                 for version in self._find_versions(frame.request_ids):
                     self._handle_expired(version, endpoint)
-            case frames.UnknownFrame():
+            case frames.UnknownFrame() | frames.SkippedFrame():
                 for version in self._find_versions(frame.request_ids):
                     self._handle_declined(version, endpoint)
             case _:

@@ -270,6 +270,12 @@ class CandleFrame:
     candles: list[Candle]
 
 
+@dataclass(slots=True)
+class SkippedFrame:
+    JSON_TYPE = "skipped"
+    request_ids: list[Bytes24]
+
+
 ServerFrame = (
     AcceptedFrame
     | RefusedFrame
@@ -285,6 +291,7 @@ ServerFrame = (
     | FinalityFrame
     | StateFrame
     | CandleFrame
+    | SkippedFrame
 )
 
 CLIENT_FRAME_CODEC: Codec[ClientFrame] = Codec(ClientFrame)

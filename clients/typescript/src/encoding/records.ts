@@ -1029,6 +1029,11 @@ export interface CandleFrame {
   candles: Candle[];
 }
 
+export interface SkippedFrame {
+  type: "skipped";
+  requestIds: Uint8Array[];
+}
+
 export type ServerFrame =
   | AcceptedFrame
   | RefusedFrame
@@ -1043,7 +1048,8 @@ export type ServerFrame =
   | UnsubscribedFrame
   | FinalityFrame
   | StateFrame
-  | CandleFrame;
+  | CandleFrame
+  | SkippedFrame;
 
 export interface NamedTypes {
   Side: Side;
@@ -1181,6 +1187,7 @@ export interface NamedTypes {
   StateFrame: StateFrame;
   Candle: Candle;
   CandleFrame: CandleFrame;
+  SkippedFrame: SkippedFrame;
   ServerFrame: ServerFrame;
 }
 
@@ -1936,6 +1943,7 @@ export const TYPE_LAYOUTS: Record<string, TypeLayout> = {
     fields: { stream: "Stream", height: "u64", timeMs: "u64", isComplete: "bool", candles: "Candle[]" },
     tag: "candles",
   },
+  SkippedFrame: { kind: "record", fields: { requestIds: "bytes24[]" }, tag: "skipped" },
   ServerFrame: {
     kind: "variant",
     alternatives: {
@@ -1953,6 +1961,7 @@ export const TYPE_LAYOUTS: Record<string, TypeLayout> = {
       finality: "FinalityFrame",
       state: "StateFrame",
       candles: "CandleFrame",
+      skipped: "SkippedFrame",
     },
   },
 };

@@ -132,6 +132,8 @@ export class Submitter {
         if (frame.type === "committed") this.recordLatency(await this.tracker.applyCommit(connection.url, frame));
         if (frame.type === "refused" && this.tracker.applyRefusal(connection.url, frame))
           throw new RefusalError(frame.code, frame.message);
+        if (frame.type === "skipped" && this.tracker.needsResend(frame))
+          throw new UnavailableError("a block has skipped a request");
       }
     } finally {
       removeListener();

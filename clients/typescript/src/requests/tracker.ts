@@ -1,6 +1,6 @@
 import type { BlockStamp } from "../chain/verifier.js";
 import { decodeValues } from "../encoding/decoder.js";
-import type { CommittedFrame, ErrorCode, RefusedFrame } from "../encoding/records.js";
+import type { CommittedFrame, ErrorCode, RefusedFrame, SkippedFrame } from "../encoding/records.js";
 import { Connection } from "../network/connection.js";
 import { type Endpoints, RETRY_DELAY_MS } from "../network/endpoints.js";
 import type { Session } from "./session.js";
@@ -64,6 +64,14 @@ export class OutcomeTracker {
       }
     }
     return versions.length > 0;
+  }
+
+  /** False if only versions were skipped that are replaced or decided. */
+  needsResend({ requestIds }: SkippedFrame): boolean {
+    return requestIds.some((id) => {
+      const version = this.session.findVersion(id);
+      return version !== undefined && version === version.submission.versions.at(-1);
+    });
   }
 
   /** Times requests out, and asks for reports on those that have expired by the local clock. */

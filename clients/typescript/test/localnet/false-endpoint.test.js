@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Endpoints } from "../../dist/network/endpoints.js";
 import { endpoints, openClient, openFundedClient, readEvents, startProxy } from "./support.js";
 
 /** Returns client options whose first endpoint applies `changeFrame` to the frames of `type`. */
@@ -34,6 +35,18 @@ for (const [name, changeFrame] of Object.entries(FALSE_RESULTS)) {
     );
   });
 }
+
+test("an order that an endpoint reports as skipped is resent without a timeout, and executes once", async (context) => {
+  const url = await startProxy(context, (frame) => {
+    if (frame.type === "committed") return null;
+    return frame.type === "accepted" ? { ...frame, type: "skipped" } : frame;
+  });
+  const client = await openFundedClient(context, { endpoints: [url, ...endpoints.slice(1)] });
+  const { mock } = context.mock.method(Endpoints.prototype, "recordFailure");
+  await client.executeActions(client.getMarket(3).makeOrder("buy", "990", "1"));
+  assert.ok(mock.calls.some(({ arguments: [failedUrl, error] }) => failedUrl === url && /skipped/.test(error.message)));
+  assert.equal((await client.fetchOpenOrders()).orders.length, 1);
+});
 
 test("a withheld result is unknown if no other endpoint exists", async (context) => {
   const { url } = await addFalseEndpoint(context, "committed", FALSE_RESULTS["reports as expired"]);

@@ -18,6 +18,7 @@ void send_replies(Replies replies, LookupScheduler& lookups, RequestMetrics& met
     if (!reply.accepted.request_ids.empty()) client->send_frame(std::move(reply.accepted));
     if (!reply.expired.request_ids.empty()) client->send_frame(std::move(reply.expired));
     if (!reply.unknown.request_ids.empty()) client->send_frame(std::move(reply.unknown));
+    if (!reply.skipped.request_ids.empty()) client->send_frame(std::move(reply.skipped));
     for (RefusedFrame& refusal : reply.refused) {
       metrics.count_refusal(refusal.code, refusal.request_ids.size());
       client->send_frame(std::move(refusal));

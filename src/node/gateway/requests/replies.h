@@ -10,6 +10,7 @@ struct ClientReplies {
   AcceptedFrame accepted;
   ExpiredFrame expired;
   UnknownFrame unknown;
+  SkippedFrame skipped;
   std::vector<RefusedFrame> refused;
   std::vector<DecidedRequest> lookups;
 

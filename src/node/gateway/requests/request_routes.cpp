@@ -48,7 +48,8 @@ class HttpClient final : public Client {
   [[nodiscard]] FrameFormat get_format() const override { return FrameFormat::json; }
 
   void send_shared_frame(OutgoingFrame& frame) override {
-    if (!is_open()) return;
+    // One response cannot carry both this hint and the final status.
+    if (!is_open() || std::holds_alternative<SkippedFrame>(frame.get_frame())) return;
     latest_status_ = frame.get_frame();
     if (!should_wait_ || !std::holds_alternative<AcceptedFrame>(latest_status_)) send_latest_status();
   }

@@ -46,8 +46,11 @@ class RequestTracker {
 
   void handle_shadow_block(const ShadowExecuted& block, MonotonicTime now);
   void handle_committed_block(const ProvenResults& block, MonotonicTime now);
-  // The requests stop counting against their senders, and a resend of one is submitted again. They stay undecided.
   void handle_ignored_requests(const RequestsIgnored& ignored, MonotonicTime now);
+  // Applies each RequestsIgnored whose block's receipts have been sent. Its requests stop counting against their
+  // senders, and a resend of one is submitted again. They stay undecided, and those of a session are reported as
+  // skipped.
+  void release_ignored_requests(MonotonicTime now);
   // `response` has been verified, and is of the block at `height`.
   void handle_fetched_receipts(const ReceiptResponse& response, Height height, MonotonicTime now);
   // The committed state has advanced by blocks that were not searched.
@@ -67,6 +70,7 @@ class RequestTracker {
     Reservation reservation{client->get_share(), Resource::tracked_requests, 1};
     Reservation fetch_reservation{client->get_share(), Resource::fetched_watches};
     bool is_watcher = false;
+    bool is_session_sender = false;  // It has submitted the request, which has a session.
     bool awaits_admission = false;
     bool send_pending_results = false;
     std::uint16_t delayed_answer_count = 0;
@@ -96,6 +100,7 @@ class RequestTracker {
     bool has_executed = false;    // In a shadow state.
     bool is_unconfirmed = false;  // As in RequestsAdmitted.
 
+    [[nodiscard]] bool is_held() const { return stage == Stage::accepted && charge; }
     [[nodiscard]] bool has_accepted_status() const { return stage == Stage::accepted && !is_unconfirmed; }
   };
 
@@ -125,6 +130,7 @@ class RequestTracker {
   [[nodiscard]] bool can_add_waiter(const RequestId& request_id, const SharedClient& client, bool is_watcher) const;
   Requests::iterator track_request(const RequestId& request_id);
   static Waiter& add_waiter(TrackedRequest& request, const SharedClient& client);
+  static Waiter& add_sender(TrackedRequest& request, const Submission& submission);
   void enable_fetch(Requests::value_type& tracked);
   void apply_admission(Requests::iterator tracked, std::optional<ErrorCode> refusal, MonotonicTime now,
                        Replies& replies);
@@ -144,7 +150,8 @@ class RequestTracker {
   Expiries expiries_;  // One entry for each of requests_.
   ProvenRequests proven_requests_;
   std::deque<DelayedAnswer> delayed_refusals_;
-  std::deque<DelayedAnswer> delayed_answers_;  // Each joins a poll at its `send_time`.
+  std::deque<DelayedAnswer> delayed_answers_;     // Each joins a poll at its `send_time`.
+  std::deque<RequestsIgnored> ignored_requests_;  // Of the commits that are not durable yet.
   bool is_fetching_ = false;
   std::vector<RequestId> ids_to_fetch_;
 };

@@ -14,7 +14,7 @@ constexpr bool kIsOneOf = (std::same_as<Frame, Candidates> || ...);
 // Returns the status that `Frame` reports, or an empty string if it reports none.
 template <typename Frame>
 constexpr std::string_view get_status_label() {
-  if (kIsOneOf<Frame, AcceptedFrame, PendingFrame, PendingStreamFrame>) return "pending";
+  if (kIsOneOf<Frame, AcceptedFrame, PendingFrame, PendingStreamFrame, SkippedFrame>) return "pending";
   if (kIsOneOf<Frame, CommittedFrame, StreamFrame>) return "committed";
   return kIsOneOf<Frame, RefusedFrame, ExpiredFrame, UnknownFrame> ? Frame::kName : "";
 }
