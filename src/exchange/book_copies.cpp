@@ -9,6 +9,8 @@ namespace {
 constexpr UnixTimeMs kCopyPeriodMs = 250;
 // Bounds the work of leaving out the orders that await their removal.
 constexpr std::uint32_t kMaxOrderVisitsPerSide = 256;
+constexpr std::size_t kMarketsPerBatch = 8;
+static_assert(kMarketsPerBatch * 2 * kProvenBookDepth <= kMaxPrefetchBatchSize);
 
 class BookCopier {
  public:
@@ -19,6 +21,28 @@ class BookCopier {
         has_pending_cancels_{!state_.bulk_cancels.is_empty() ||
                              state_.accounts.find_due_cancel_all(block.globals.time_ms) ||
                              !state_.orders.list_expired_orders(block.globals.time_ms, 1).empty()} {}
+
+  void copy_books(std::span<const MarketId> markets) const {
+    for (std::size_t offset = 0; offset < markets.size(); offset += kMarketsPerBatch) {
+      const auto batch = markets.subspan(offset, std::min(kMarketsPerBatch, markets.size() - offset));
+      for (const MarketId market : batch) prefetch_copy(market);
+      books_.prefetch_first_levels(batch, kProvenBookDepth);
+      for (const MarketId market : batch) copy_book(market);
+    }
+  }
+
+ private:
+  struct SideCopy {
+    std::array<BookLevelRecord, kProvenBookDepth> levels{};
+    bool is_exact = true;
+  };
+
+  void prefetch_copy(MarketId market) const {
+    constexpr std::uint32_t kLevelsPerLine = state::kCacheLineSize / sizeof(BookLevelRecord);
+    for (std::uint32_t offset = 0; offset < 2 * kProvenBookDepth; offset += kLevelsPerLine)
+      state_.book_levels.prefetch_for_write(get_first_level_index(market, Side::buy) + offset);
+    state_.book_headers.prefetch_for_write(market.value);
+  }
 
   void copy_book(MarketId market) const {
     BookHeader header{block_.globals.height, block_.globals.time_ms};
@@ -33,17 +57,10 @@ class BookCopier {
     state_.book_headers.mutate(market.value) = header;
   }
 
- private:
-  struct SideCopy {
-    std::array<BookLevelRecord, kProvenBookDepth> levels{};
-    bool is_exact = true;
-  };
-
   [[nodiscard]] SideCopy read_side(MarketId market, Side side) const {
     SideCopy copy;
     std::size_t level_count = 0;
     std::uint32_t visit_budget = kMaxOrderVisitsPerSide;
-    books_.prefetch_first_levels(market, side, copy.levels.size());
     books_.visit_levels({market, side, books_.get_best_level(market, side).price}, [&](const Books::Level& level) {
       BookLevelRecord record{level.quantity, level.price, level.order_count};
       if (has_pending_cancels_ && !try_subtract_cancelled_orders(level, record, visit_budget)) copy.is_exact = false;
@@ -74,15 +91,15 @@ class BookCopier {
 }  // namespace
 
 void copy_books(const BlockContext& block) {
-  const BookCopier copier{block};
-  const UnixTimeMs time_ms = block.globals.time_ms;
   const ExchangeConfig& config = block.state.config;
+  std::vector<MarketId> markets;
+  const auto add_market = [&](MarketId id) { markets.push_back(id); };
   if (block.state.book_headers.get(config.markets.size() - 1).height == Height{}) {
-    for (MarketId id{0}; id < config.get_end_market(); ++id.value) copier.copy_book(id);
-    return;
+    for (MarketId id{0}; id < config.get_end_market(); ++id.value) add_market(id);
+  } else {
+    visit_due_markets(config, kCopyPeriodMs, block.globals.previous_time_ms, block.globals.time_ms, add_market);
   }
-  visit_due_markets(config, kCopyPeriodMs, block.globals.previous_time_ms, time_ms,
-                    [&](MarketId id) { copier.copy_book(id); });
+  BookCopier{block}.copy_books(markets);
 }
 
 }  // namespace furrow::exchange

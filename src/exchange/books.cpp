@@ -113,15 +113,25 @@ void Books::prefetch_best_levels(const PrefetchBatch<MarketId>& markets) const {
   }
 }
 
-void Books::prefetch_first_levels(MarketId market, Side side, std::size_t count) const {
-  const Key first_key = make_key({market, side, get_best_level(market, side).price});
+void Books::prefetch_first_levels(std::span<const MarketId> markets, std::size_t count) const {
+  prefetch_best_levels({markets.begin(), markets.end()});
+  PrefetchBatch<Key> first_keys;
+  for (const MarketId market : markets) {
+    for (const Side side : {Side::buy, Side::sell})
+      first_keys.push_back(make_key({market, side, get_best_level(market, side).price}));
+  }
+  ranks_.prefetch_visits(first_keys);
   PrefetchBatch<std::uint32_t> hashes;
-  ranks_.visit_ranks(kNewestLayer, first_key, [&](std::uint32_t rank) {
-    hashes.push_back(hash_key({first_key.set_index, rank}));
-    return hashes.size() < count;
-  });
+  for (const Key first_key : first_keys) {
+    ranks_.visit_ranks(kNewestLayer, first_key, [&, end_size = hashes.size() + count](std::uint32_t rank) {
+      hashes.push_back(hash_key({first_key.set_index, rank}));
+      return hashes.size() < end_size;
+    });
+  }
   level_index_.prefetch_buckets(hashes);
-  prefetch_reads(levels_, hashes, [&](std::uint32_t hash) { return level_index_.predict_slot(hash); });
+  PrefetchBatch<Slot> slots;
+  for (const std::uint32_t hash : hashes) slots.push_back(level_index_.predict_slot(hash));
+  prefetch_reads(levels_, slots);
 }
 
 void Books::prefetch_appends(const PrefetchBatch<LevelKey>& keys) const {

@@ -80,8 +80,8 @@ class Books {
 
   // For get_best_level() of both sides.
   void prefetch_best_levels(const PrefetchBatch<MarketId>& markets) const;
-  // For visit_levels() from the best level.
-  void prefetch_first_levels(MarketId market, Side side, std::size_t count) const;
+  // For visit_levels() of `count` levels from the best one, on both sides.
+  void prefetch_first_levels(std::span<const MarketId> markets, std::size_t count) const;
   void prefetch_appends(const PrefetchBatch<LevelKey>& keys) const;
   // keys[index] is the level of orders[index].
   void prefetch_removals(const PrefetchBatch<Slot>& orders, const PrefetchBatch<LevelKey>& keys) const;

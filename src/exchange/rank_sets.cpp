@@ -38,4 +38,12 @@ void RankSets::prefetch_segments(const PrefetchBatch<Key>& keys) const {
   prefetch_writes(segments_, hashes, [&](std::uint32_t hash) { return index_.predict_slot(hash); });
 }
 
+void RankSets::prefetch_visits(const PrefetchBatch<Key>& first_keys) const {
+  prefetch_segments(first_keys);
+  PrefetchBatch<Forest::Search> searches;
+  for (const Key key : first_keys) searches.push_back({{0, (key.rank / kSegmentSize) + 1}, key.set_index});
+  tree_.prefetch_searches(searches);
+  prefetch_reads(segments_, searches, &Forest::Search::slot);
+}
+
 }  // namespace furrow::exchange

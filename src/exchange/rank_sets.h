@@ -38,6 +38,8 @@ class RankSets {
   }
 
   void prefetch_segments(const PrefetchBatch<Key>& keys) const;
+  // For the first two segments of each visit_ranks().
+  void prefetch_visits(const PrefetchBatch<Key>& first_keys) const;
 
  private:
   static constexpr std::uint32_t kWordBits = 64;
