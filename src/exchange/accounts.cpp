@@ -78,6 +78,15 @@ void Accounts::rebuild_indexes() {
       trade_keys_, [](const TradeKey& record, Slot slot) { return TreeEntry{record.account.value, slot, slot}; });
 }
 
+void Accounts::prefetch_credits(const PrefetchBatch<const PublicKey*>& keys) const {
+  PrefetchBatch<ByteView> new_keys;
+  for (std::size_t index = 0; const std::optional<AccountId> id : find_by_owner_keys(keys)) {
+    id ? accounts_.prefetch_for_write(id->value) : new_keys.push_back(keys[index]->get_view());
+    ++index;
+  }
+  owner_keys_.prefetch_insertions(new_keys);
+}
+
 PrefetchBatch<std::optional<AccountId>> Accounts::find_by_owner_keys(
     const PrefetchBatch<const PublicKey*>& keys) const {
   PrefetchBatch<std::uint32_t> hashes;

@@ -72,6 +72,8 @@ class Accounts {
   // Returns the account that each key owns.
   [[nodiscard]] PrefetchBatch<std::optional<AccountId>> find_by_owner_keys(
       const PrefetchBatch<const PublicKey*>& keys) const;
+  // For a credit to each key, which may create its account.
+  void prefetch_credits(const PrefetchBatch<const PublicKey*>& keys) const;
   void prefetch_accounts_for_read(const PrefetchBatch<AccountId>& ids) const {
     prefetch_reads(accounts_, ids, &AccountId::value);
   }

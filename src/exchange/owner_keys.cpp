@@ -32,6 +32,21 @@ void OwnerKeys::link_subaccount(Slot parent_slot, Slot slot) {
   mutate(slot).next_subaccount_slot = next_slot == kNoSlot ? parent_slot : next_slot;
 }
 
+void OwnerKeys::prefetch_insertions(const PrefetchBatch<ByteView>& keys) const {
+  PrefetchBatch<Hash> digests(keys.size());
+  crypto::compute_sha256_many({keys.data(), keys.size()}, {digests.data(), digests.size()});
+  PrefetchBatch<Forest::Search> searches;
+  for (const Hash& digest : digests) searches.push_back({make_search_key(digest)});
+  index_.prefetch_searches(searches);
+  PrefetchBatch<Slot> slots;
+  for (const Hash& digest : digests) slots.push_back(find_preceding_sample(kNewestLayer, digest));
+  // Nine of ten searches end within this many records.
+  for (std::uint32_t step = 0; step <= 2 * kKeysPerSample; ++step) {
+    prefetch_writes(*this, slots);
+    for (Slot& slot : slots) slot = get(slot).next_slot;
+  }
+}
+
 void OwnerKeys::rebuild_index() {
   // load_entries() enumerates twice, which would double the hashing.
   std::vector<TreeEntry> entries;

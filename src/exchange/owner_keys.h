@@ -47,11 +47,7 @@ class OwnerKeys : public HashedPool<OwnerKey> {
   // Returns the slot with the highest digest below `digest`, or slot 0.
   template <typename Source>
   [[nodiscard]] Slot find_preceding_slot(const Source& source, const Hash& digest) const {
-    Slot slot = kNoSlot;
-    index_.visit_entries(source, 0, make_entry(compute_rank(digest) + 1, kNoSlot), [&](TreeEntry entry) {
-      slot = entry.get_slot();
-      return false;
-    });
+    Slot slot = find_preceding_sample(source, digest);
     for (Slot next_slot = source.get(*this, slot).next_slot; next_slot != kNoSlot;) {
       const OwnerKey& record = source.get(*this, next_slot);
       prefetch_for_read(record.next_slot);
@@ -61,6 +57,8 @@ class OwnerKeys : public HashedPool<OwnerKey> {
     return slot;
   }
 
+  // For add_key().
+  void prefetch_insertions(const PrefetchBatch<ByteView>& keys) const;
   void rebuild_index();
 
  private:
@@ -72,6 +70,20 @@ class OwnerKeys : public HashedPool<OwnerKey> {
   // Orders by rank, and then by slot.
   [[nodiscard]] static TreeEntry make_entry(std::uint64_t rank, Slot slot) {
     return {static_cast<std::uint32_t>(rank >> 32U), (rank << 32U) | slot, slot};
+  }
+  // Returns the first entry that can have a lower digest.
+  [[nodiscard]] TreeEntry make_search_key(const Hash& digest) const {
+    return make_entry(compute_rank(digest) + 1, kNoSlot);
+  }
+  // Returns slot 0, or the slot of a sampled key with a lower digest.
+  template <typename Source>
+  [[nodiscard]] Slot find_preceding_sample(const Source& source, const Hash& digest) const {
+    Slot slot = kNoSlot;
+    index_.visit_entries(source, 0, make_search_key(digest), [&](TreeEntry entry) {
+      slot = entry.get_slot();
+      return false;
+    });
+    return slot;
   }
 
   SeededHasher hasher_;
