@@ -28,10 +28,13 @@ StateHasher::NodeIndexes StateHasher::hash_level(unsigned level, std::span<const
   std::vector<Hash> digests(nodes.size());
   for (std::size_t begin = 0; begin < node_count; begin += kGroupSize) {
     const std::size_t count = std::min(kGroupSize, node_count - begin);
-    for (std::size_t lane = 0; lane < count; ++lane) {
-      nodes[lane] = {reinterpret_cast<const std::uint8_t*>(read_node(begin + lane)), kPageSize};
+    // Prefetches that miss the TLB overlap only in a short loop, so one line of each page comes first.
+    for (std::size_t lane = 0; lane < count; ++lane)
       prefetch_bytes<1>(nodes_->get_entries() + get_parent_page(begin + lane));
-    }
+    for (std::size_t lane = 0; lane < count; ++lane)
+      nodes[lane] = {reinterpret_cast<const std::uint8_t*>(read_node(begin + lane)), kPageSize};
+    for (std::size_t lane = 0; lane < count; ++lane)
+      prefetch_bytes<1>(nodes_->get_newest_page(get_parent_page(begin + lane)));
     compute_node_digests({nodes.data(), count}, {digests.data(), count});
     for (std::size_t lane = 0; lane < count; ++lane) {
       prefetch_bytes<kPageSize>(nodes_->get_newest_page(get_parent_page(begin + lane + kPrefetchDistance)));
@@ -58,6 +61,11 @@ StateHasher::NodeIndexes StateHasher::hash_below_chunks(const LayerDelta& delta,
   const PageLog& log = delta.history->get_log();
   alignas(kCacheLineSize) std::array<std::array<std::byte, kPageSize>, kGroupSize> copies;
   NodeIndexes indexes = hash_level(0, pages, [&](std::size_t offset) {
+    if (offset % kGroupSize == 0) {
+      const auto group = pages.subspan(offset, std::min(kGroupSize, pages.size() - offset));
+      for (const PageIndex page : group) prefetch_bytes<1>(log.get_links() + page);
+      for (const PageIndex page : group) prefetch_bytes<1>(log.get_page(page));
+    }
     log.prefetch_page(pages[std::min(offset + kPrefetchDistance, pages.size() - 1)]);
     log.read_lines(pages[offset], delta.layer, PageLog::kAllLines, copies[offset % kGroupSize]);
     return copies[offset % kGroupSize].data();
