@@ -27,5 +27,22 @@ TEST(OwnerKeysTest, ListIsSortedByDigestEvenIfIndexedPrefixesCollide) {
   }
 }
 
+// Validators sample different keys.
+TEST(OwnerKeysTest, PrecedingSlotDoesNotDependOnTheSample) {
+  for (const std::uint64_t seed : {1, 2, 3}) {
+    state::Store store;
+    OwnerKeys keys{store, 1'000, SeededHasher{seed}};
+    store.open_layer();
+    std::map<Hash, Slot> slots{{Hash{}, 0}};
+    for (std::uint8_t number = 0; number < 200; ++number)
+      slots[compute_key_digest(PublicKey{{number}})] = keys.add_key(PublicKey{{number}});
+    for (std::uint8_t number = 0; number < 200; ++number) {
+      const Hash absent_digest = compute_key_digest(PublicKey{{number, 1}});
+      ASSERT_EQ(keys.find_preceding_slot(kNewestLayer, absent_digest),
+                std::prev(slots.lower_bound(absent_digest))->second);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace furrow::exchange
