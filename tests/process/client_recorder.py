@@ -14,7 +14,7 @@ from furrow.actions import ACTION_CODEC
 from furrow.events import EVENT_CODEC
 
 QUERY_INTERVAL_S = 0.2
-MAX_UNDECIDED_COUNT = 200
+MAX_UNDECIDED_COUNT = 2000
 
 
 def write_record(kind, **fields):

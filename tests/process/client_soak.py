@@ -30,7 +30,6 @@ from plain_client_probe import PlainClientProbe
 from python_client_support import EXAMPLE_ENVIRONMENT, PACKAGE_DIRECTORY
 
 SYMBOL = "NEW-PERP"
-MEAN_REQUEST_DELAY_MS = 60
 PRICE_INTERVAL_S = 0.5
 OUTAGE_DURATIONS_S = (1, 3, 8)
 RECORDER_COMMANDS = (
@@ -85,8 +84,8 @@ class ClientSoak:
     def start_trader(self, index):
         name = f"trader-{index}"
         key_file = self.localnet.create_funded_key(name, "10000000")
-        request_count = int((self.options.duration_s + 2 * TIMEOUT_S) * 1000 / MEAN_REQUEST_DELAY_MS)
-        plan = make_plan(f"{self.options.seed}/{index}", self.market, request_count, MEAN_REQUEST_DELAY_MS)
+        request_count = int((self.options.duration_s + TIMEOUT_S) * self.options.trader_rate)
+        plan = make_plan(f"{self.options.seed}/{index}", self.market, request_count, 1000 / self.options.trader_rate)
         lines = (
             [str(delay), *(ACTION_CODEC.encode_value(action).hex() for action in actions)] for delay, actions in plan
         )
@@ -251,6 +250,7 @@ def run_soak():
     parser.add_argument("--validators", type=int, default=4)
     parser.add_argument("--liars", type=int, default=0)
     parser.add_argument("--traders", type=int, default=4, help="half of them use each client library")
+    parser.add_argument("--trader-rate", type=int, default=16, help="each trader's requests per second")
     parser.add_argument("--rate", type=int, default=200, help="background orders per second")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()

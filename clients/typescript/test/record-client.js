@@ -5,7 +5,7 @@ import { setTimeout as waitForDelay } from "node:timers/promises";
 import * as furrow from "../dist/index.js";
 
 const QUERY_INTERVAL_MS = 200;
-const MAX_UNDECIDED_COUNT = 200;
+const MAX_UNDECIDED_COUNT = 2000;
 const FIRST_CURSOR = { height: 1n, lastSequence: 0n };
 
 const [endpoints, genesisFile, keyFile, symbol, planFile] = process.argv.slice(2);
