@@ -4,18 +4,25 @@ namespace furrow::consensus {
 
 std::optional<QuorumCertificate> VoteCollector::add_vote(PeerIndex signer, const Vote& vote) {
   if (votes_[signer] && votes_[signer]->data.height >= vote.data.height) return std::nullopt;
-  previous_votes_[signer] = std::exchange(votes_[signer], vote);
-  std::vector<std::pair<PeerIndex, const Vote*>> counted;
-  counted.reserve(votes_.size());
-  for (PeerIndex voter = 0; chain_.is_validator(voter); ++voter) {
-    if (const Vote* other = find_vote(voter, vote.data.height)) counted.emplace_back(voter, other);
+  if (previous_votes_[signer]) {
+    const auto count = vote_counts_.find(make_block_key(previous_votes_[signer]->data));
+    if (--count->second == 0) vote_counts_.erase(count);
   }
-  if (counted.size() < chain_.get_quorum_size()) return std::nullopt;
-  std::erase_if(counted, [&](const auto& entry) { return entry.second->data != vote.data; });
-  if (counted.size() != chain_.get_quorum_size()) return std::nullopt;
+  previous_votes_[signer] = std::exchange(votes_[signer], vote);
+  if (++vote_counts_[make_block_key(vote.data)] < chain_.get_quorum_size()) return std::nullopt;
   QuorumCertificate certificate{.data = vote.data};
-  for (const auto& [voter, equal_vote] : counted) certificate.signatures.push_back({voter, equal_vote->signature});
+  for (PeerIndex voter = 0; chain_.is_validator(voter); ++voter) {
+    const Vote* const other = find_vote(voter, vote.data.height);
+    if (other != nullptr && other->data == vote.data) certificate.signatures.push_back({voter, other->signature});
+  }
+  if (certificate.signatures.size() != chain_.get_quorum_size()) return std::nullopt;
   return certificate;
+}
+
+void VoteCollector::clear_votes() {
+  std::ranges::fill(votes_, std::nullopt);
+  std::ranges::fill(previous_votes_, std::nullopt);
+  vote_counts_.clear();
 }
 
 const Vote* VoteCollector::find_vote(PeerIndex signer, Height height) const {
@@ -36,10 +43,12 @@ bool VoteCollector::has_different_votes(Height height) const {
 }
 
 std::size_t VoteCollector::count_sibling_votes(const Block& block) const {
-  return std::ranges::count_if(votes_, [&](const std::optional<Vote>& vote) {
-    return vote && vote->data.height == block->height && vote->data.proposer == block->proposer &&
-           vote->data.block_id != block.get_digest();
-  });
+  const auto begin = vote_counts_.lower_bound({block->height, block->proposer, {}});
+  const auto end = vote_counts_.lower_bound({block->height, static_cast<PeerIndex>(block->proposer + 1), {}});
+  std::size_t total_count = 0;
+  for (const auto& [key, count] : std::ranges::subrange{begin, end})
+    total_count += std::get<Hash>(key) == block.get_digest() ? 0 : count;
+  return total_count;
 }
 
 std::optional<TimeoutCertificate> TimeoutCollector::add_timeout(PeerIndex signer, const Timeout& timeout) {
