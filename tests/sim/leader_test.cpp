@@ -186,6 +186,34 @@ TEST(FaultyLeaderTest, SilentValidatorsCostLittleMoreThanCrashedOnesWithoutPacke
   expect_similar_p99_with_silent_and_crashed_validators(options);
 }
 
+// The uplink setting makes the copies of one QC take about 30 ms, as they do with hundreds of validators.
+TEST(EarlyProposalTest, ASecondCopyForFewPeersSufficesWhenEveryHonestVoteIsNeeded) {
+  ClusterOptions options = make_wide_area_options();
+  options.links.lost_packets_per_million = 5'000;
+  options.costs.uplink_setting_bytes_per_s = 500'000;
+  RunningCluster run = start_with_adversary(options);
+  run.adversary.set_strategy({silence});
+  run.simulator.run_for(5s);
+  run.cluster.get_demotion_checker().start_checking();
+  std::set<Hash> early_block_ids;
+  std::size_t second_copy_count = 0;
+  run.cluster.get_network().set_filter([&](HostIndex sender, HostIndex, const PeerMessage& message) {
+    const auto* proposal = find_message<ConsensusPeerMessage, Proposal>(message);
+    if (proposal == nullptr || proposal->block->proposer != sender) return true;
+    if (proposal->certificates.highest_qc.signatures.empty()) {
+      early_block_ids.insert(proposal->block.get_digest());
+    } else if (early_block_ids.contains(proposal->block.get_digest())) {
+      ++second_copy_count;
+    }
+    return true;
+  });
+  const Latencies latencies = measure_latencies(run, 10s);
+  EXPECT_GT(early_block_ids.size(), 20U);
+  EXPECT_LT(second_copy_count, early_block_ids.size() * options.validator_count / 2);
+  EXPECT_LE(latencies.p99, 1'500ms);
+  EXPECT_EQ(latencies.refused_count, 0U);
+}
+
 struct CensorshipCase {
   const char* name;
   bool is_wide_area;
