@@ -301,12 +301,13 @@ bool Client::is_overdue(const Route& route, MonotonicTime now) const {
   if (!route.endpoint) return now >= route.attempt_time;
   const Duration timeout = get_route_timeout(route) * (1 << route.timeout_count);
   if (now < route.attempt_time + timeout) return false;
-  return requests_.size() <= kMaxShortRouteLength || latest_committed_start_time_ > route.attempt_time + timeout / 2 ||
-         now >= std::max(route.attempt_time, latest_commit_time_) + 2 * timeout;
+  return requests_.size() <= kMaxShortRouteLength || progress_.is_overtaken(route.attempt_time + timeout / 2) ||
+         now >= std::max(route.attempt_time, progress_.get_latest_commit_time()) + 2 * timeout;
 }
 
 void Client::check_routes(MonotonicTime now) {
   const Duration result_timeout = get_result_timeout();
+  progress_.advance(now, std::min(result_timeout, options_.resend_timeout) / 2);
   // A long route is costly to move, so each of its commits extends this deadline.
   const auto get_result_deadline = [&](const Route& route) {
     const MonotonicTime start_time =
@@ -330,7 +331,7 @@ void Client::check_routes(MonotonicTime now) {
     if (deadline == MonotonicTime::max()) continue;
     // While the whole chain stalls, a resend only adds load. A commit of a later request shows that it does not.
     const bool is_slow = now >= deadline && (idle_count + 1 == earliest_deadlines.size() ||
-                                             latest_committed_start_time_ > deadline - result_timeout / 2);
+                                             progress_.is_overtaken(deadline - result_timeout / 2));
     const bool is_silent = !pool_.probe_endpoint(endpoint, now, options_.min_resend_timeout);
     if (!(is_slow || is_silent) || !pool_.demote_endpoint(endpoint, now)) continue;
     for (const auto& [route_id, route] : routes_) {

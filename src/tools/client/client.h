@@ -5,6 +5,7 @@
 #include <set>
 #include <thread>
 
+#include "client/commit_progress.h"
 #include "client/connection_pool.h"
 #include "client/proof_verifier.h"
 #include "client/route.h"
@@ -183,8 +184,7 @@ class Client {
   UnixTimeMs verified_time_ms_;
   std::vector<EndpointIndex> other_chain_endpoints_;
   LatencyEstimator commit_latency_;
-  MonotonicTime latest_committed_start_time_;
-  MonotonicTime latest_commit_time_;
+  CommitProgress progress_;
   MonotonicTime next_watch_check_time_;
   ClientCounters counters_;
   // Last, because the threads use the other members.

@@ -258,8 +258,7 @@ Result<void> Client::handle_frame(EndpointIndex endpoint, const CommittedFrame& 
     // A request that had executed before it was sent is answered at once, without `accepted`.
     if (request->is_accepted)
       earliest_start_time = std::min(earliest_start_time, is_from_last_send ? request->send_time : request->start_time);
-    latest_committed_start_time_ = std::max(latest_committed_start_time_, request->start_time);
-    latest_commit_time_ = now;
+    progress_.record_commit(request->start_time, now);
     if (Route* route = find_route(request->route_id); route != nullptr && route->endpoint == endpoint) {
       route->commit_time = now;
       route->failure_count = route->timeout_count = route->decline_count = 0;
