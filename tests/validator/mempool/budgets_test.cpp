@@ -142,6 +142,25 @@ TEST_F(ThrottleTest, UnproductiveAuthorGetsOneBatchListedWhileOthersAreLate) {
   EXPECT_EQ(count_listed_batches(2), 1U + 5U);
 }
 
+// A known issue. The author is honest: its clients have sent requests that the exchange ignores.
+TEST_F(ThrottleTest, ClientsGetTheirValidatorThrottledButItKeepsABatchPerBlockAndRecoversInAMinute) {
+  for (int count = 0; count < 10; ++count) commit_batches({receive_batch(make_batch(6, kLargeBatchBytes))}, ignored);
+  // The other author's batches stay late, and the clients' debt of 2.5 MB exceeds what the author can repay.
+  const auto commit_late_block = [&] {
+    const Batch late_batch = receive_batch(make_batch(2));
+    driver.advance_time(1s);
+    commit_batches({late_batch, receive_batch(make_batch(6, 100))}, executed);
+  };
+  const Metric& throttled_count = driver.metrics.get_gauge("mempool_throttled_authors", "");
+  commit_late_block();
+  EXPECT_EQ(throttled_count.get(), 1);
+  const Batch batch = receive_batch(make_batch(6, 5'000));
+  receive_batch(make_batch(6, 5'000));
+  EXPECT_EQ(select_batches(), list_references({batch}));
+  for (int elapsed_s = 1; elapsed_s <= 60; ++elapsed_s) commit_late_block();
+  EXPECT_EQ(throttled_count.get(), 0);
+}
+
 TEST_F(ThrottleTest, UnproductiveAuthorUsesSpareCapacity) {
   commit_useless_batches({5, 6}, 100ms);
   EXPECT_EQ(count_listed_batches(6), 5U);
