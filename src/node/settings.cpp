@@ -139,7 +139,8 @@ std::vector<Setting> list_mempool_settings(mempool::Options& mempool) {
       {"mempool.prefer_inline_route", &mempool.prefer_inline_route,
        "true keeps the inline route in slow rounds, as far as the requests fit. For many validators on one machine."},
       {"mempool.relay_threshold_bytes_per_s", refer_to_integer(mempool.relay_threshold_bytes_per_s, 0),
-       "The upload rate above which a popular validator sends its batches through relays. 0 turns relaying off."},
+       "The upload rate above which a popular validator uses relays; across sites, at least half its uplink. 0 never "
+       "does."},
       {"mempool.shared_check_threshold_per_s", refer_to_integer(mempool.shared_check_threshold_per_s, 0),
        "The request rate above which checks are shared even if this machine keeps up. 0 checks everything locally."},
   };

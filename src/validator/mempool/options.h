@@ -23,7 +23,7 @@ struct Options {
   // gives censors half a second more. Set it if all validators share one machine. See journal/batch-scheduling.md.
   bool prefer_inline_route = false;
   // A validator with far more than its share of the traffic sends batches through relays once sending them to every
-  // peer would take more than this. 0 turns relaying off.
+  // peer would take more than this, and on a wide-area network more than half of the uplink. 0 turns relaying off.
   std::size_t relay_threshold_bytes_per_s = 24 * kMebibyte;
   // Above this many requests per second in the whole network, validators divide the signature checks between them.
   // A validator whose checkers saturate starts earlier. 0 makes it check everything itself. See

@@ -114,6 +114,15 @@ TEST_F(RelayTest, SendsDirectlyAfterARelayedBatchWasNotListed) {
   EXPECT_EQ(count_batches_after(10ms), 1U);
 }
 
+TEST_F(RelayTest, SendsDirectlyOnAWideAreaNetworkUntilThatTakesHalfOfTheUplink) {
+  driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 100ms)});
+  ASSERT_FALSE(submit_request());
+  EXPECT_EQ(count_batches_after(10ms), 1U);
+  while (!submit_request(10'000)) {
+  }
+  EXPECT_FALSE(take_sent<RelayedBatch>().empty());
+}
+
 class LongRoundTest : public MempoolFixture {
  protected:
   LongRoundTest() : MempoolFixture{7, 250, kBroadcastOptions} {
