@@ -67,6 +67,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [sessions](sessions.md) | Sessions and watermarks. | Current |
 | [skippable-events](skippable-events.md) | Events that a decoder can skip, and generated decoders. | Current |
 | [trade-key-loss-budget](trade-key-loss-budget.md) | A loss budget for trade keys. | Current |
+| [subaccounts](subaccounts.md) | A subaccount's key contains its parent's, and a leverage limit only raises the initial margin. | Current |
 
 ## Execution and cryptography
 
