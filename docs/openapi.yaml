@@ -737,7 +737,8 @@ components:
         trade_key_limit, duplicate_trade_key, unknown_trade_key, self_transfer, too_many_prices, position_limit,
         market_stale, price_outside_band, duplicate_deposit, withdrawals_suspended, deposit_below_entry_fee,
         below_min_notional, invalid_recipient, unknown_recipient, invalid_destination, invalid_slippage, invalid_exits,
-        trigger_price_reached, trigger_order_limit, is_trigger_order, market_halted, market_delisted]
+        trigger_price_reached, trigger_order_limit, is_trigger_order, market_halted, market_delisted,
+        has_open_orders]
     ErrorCode:
       enum: [no_quorum, consensus_stalled, recovering, syncing, disk_full, overloaded, rate_limited, malformed,
         too_large, invalid_signature, expiry_too_soon, expiry_too_late, unknown_account, not_found, history_unavailable,
@@ -770,6 +771,7 @@ components:
         - $ref: '#/components/schemas/PlaceTriggerOrder'
         - $ref: '#/components/schemas/PlaceBracketOrder'
         - $ref: '#/components/schemas/CancelTriggerOrder'
+        - $ref: '#/components/schemas/SetLeverageLimit'
     Event:
       oneOf:
         - $ref: '#/components/schemas/OrderPlaced'
@@ -804,6 +806,7 @@ components:
         - $ref: '#/components/schemas/TriggerOrderCancelled'
         - $ref: '#/components/schemas/TriggerOrderFired'
         - $ref: '#/components/schemas/DepositApproved'
+        - $ref: '#/components/schemas/LeverageLimitSet'
     Stream:
       oneOf:
         - $ref: '#/components/schemas/AccountStream'
@@ -1035,6 +1038,14 @@ components:
       properties:
         type: {const: set_trade_key_loss_limit}
         loss_limit_ppm: {$ref: '#/components/schemas/u32'}
+    SetLeverageLimit:
+      type: object
+      additionalProperties: false
+      required: [type]
+      properties:
+        type: {const: set_leverage_limit}
+        market: {$ref: '#/components/schemas/u16'}
+        max_leverage: {$ref: '#/components/schemas/u16'}
     TransferToExistingAccount:
       type: object
       additionalProperties: false
@@ -1332,6 +1343,16 @@ components:
         account: {$ref: '#/components/schemas/AccountStamp'}
         action_index: {$ref: '#/components/schemas/u16'}
         loss_limit_ppm: {$ref: '#/components/schemas/u32'}
+    LeverageLimitSet:
+      type: object
+      additionalProperties: false
+      required: [type, account, action_index, market, max_leverage]
+      properties:
+        type: {const: leverage_limit_set}
+        account: {$ref: '#/components/schemas/AccountStamp'}
+        action_index: {$ref: '#/components/schemas/u16'}
+        market: {$ref: '#/components/schemas/u16'}
+        max_leverage: {$ref: '#/components/schemas/u16'}
     WithdrawalRecorded:
       type: object
       additionalProperties: false
@@ -2197,7 +2218,7 @@ components:
       required: [height, id, owner, collateral, equity, initial_margin, maintenance_margin, order_margin,
         open_order_count, cancel_all_deadline_ms, last_sequence, last_fill_height, positions, trade_keys,
         remaining_allowance, allowance_capacity, allowance_per_minute, withdrawable_amount, trade_key_loss_limit_ppm,
-        trade_key_loss_budget, trigger_orders, subaccounts]
+        trade_key_loss_budget, trigger_orders, subaccounts, leverage_limits]
       properties:
         height: {$ref: '#/components/schemas/u64'}
         id: {$ref: '#/components/schemas/u32'}
@@ -2221,6 +2242,15 @@ components:
         trade_key_loss_budget: {$ref: '#/components/schemas/i64'}
         trigger_orders: {type: array, items: {$ref: '#/components/schemas/TriggerOrderInfo'}}
         subaccounts: {type: array, items: {$ref: '#/components/schemas/u16'}}
+        leverage_limits:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [market, max_leverage]
+            properties:
+              market: {$ref: '#/components/schemas/u16'}
+              max_leverage: {$ref: '#/components/schemas/u16'}
         is_verified: {const: false}
     PositionList:
       type: object

@@ -41,4 +41,4 @@ The first clients let a close without `--isolated` succeed with "no position" wh
 | One limit for all markets? | No. | Each change would revalue up to 4,096 positions for one action of allowance. |
 
 A cached valuation assumes that a lot's value minus its margin moves by at most the market's drift. At 1x the margin of a short position grows as fast as its loss, so such a position counts twice in the exposure.
-`SmallPriceMoveIsNotHiddenByTheCachedValuation` allows too large a withdrawal without that.
+`SmallPriceMovesAreNotHiddenByTheCachedValuation` allows too large a withdrawal without that.

@@ -27,6 +27,8 @@ void print_balances(const ExchangeFormat& format, const exchange::AccountInfo& a
                format_percentage(account.trade_key_loss_limit_ppm));
   }
   for (const PublicKey& trade_key : account.trade_keys) fmt::print("  trade key {}\n", trade_key);
+  for (const auto& [market, max_leverage] : account.leverage_limits)
+    fmt::print("  leverage limit in {}: {}x\n", format.get_symbol(market), max_leverage);
 }
 
 void print_subaccounts(const exchange::ExchangeConfig& config, const exchange::AccountInfo& account) {

@@ -43,6 +43,7 @@ struct OrderArguments {
   bool creates_account = false;
   std::string trade_key;
   std::uint32_t loss_limit_ppm = 0;
+  exchange::Leverage max_leverage = exchange::kNoLeverageLimit;
 };
 
 template <typename T>
@@ -152,10 +153,14 @@ OrderArguments select_isolated_subaccount(OrderArguments arguments, exchange::Ma
   return arguments;
 }
 
+std::optional<exchange::AccountInfo> query_account(const load::Cluster& cluster, const OrderArguments& arguments) {
+  const exchange::AccountQuery query{read_account_key(arguments.account)};
+  return std::get<exchange::AccountAnswer>(query_or_fail(cluster, {}, query).value().answer).account;
+}
+
 // Transfers the subaccount's withdrawable amount to its parent, unless it has a position.
 void return_isolated_margin(load::Cluster& cluster, const OrderArguments& arguments) {
-  const exchange::AccountQuery query{read_account_key(arguments.account)};
-  const auto account = std::get<exchange::AccountAnswer>(query_or_fail(cluster, {}, query).value().answer).account;
+  const auto account = query_account(cluster, arguments);
   if (!account || !account->positions.empty() || account->withdrawable_amount == 0) return;
   submit_for_account(
       cluster, arguments,
@@ -226,10 +231,21 @@ void place_trigger_order(const OrderArguments& arguments) {
   submit_for_account(cluster, arguments, order);
 }
 
+// A close that finds no position must not succeed while the user may have meant the isolated one.
+void fail_on_isolated_position(const load::Cluster& cluster, const OrderArguments& arguments,
+                               exchange::MarketId market) {
+  if (arguments.account.subaccount) return;
+  const auto subaccount = query_account(cluster, select_isolated_subaccount(arguments, market));
+  if (subaccount && !subaccount->positions.empty())
+    fail_command(ExitCode::failure, make_error("the only position in market {} is isolated; add --isolated", market));
+}
+
 void close_market_position(load::Cluster& cluster, const OrderArguments& arguments, exchange::MarketId market) {
   const auto [size, height] = query_position(cluster, arguments, market);
-  if (size == 0)
+  if (size == 0) {
+    fail_on_isolated_position(cluster, arguments, market);
     return print_diagnostic(fmt::format("the account has no position in market {} at height {}", market, height));
+  }
   const exchange::Quantity quantity{static_cast<std::uint64_t>(std::abs(size))};
   execute_market_order(cluster, arguments,
                        {.market = market,
@@ -290,6 +306,12 @@ void set_loss_limit(const OrderArguments& arguments) {
 
 exchange::Amount parse_amount(const load::Cluster& cluster, const OrderArguments& arguments) {
   return parse_amount(cluster, "--amount", arguments.amount);
+}
+
+void set_leverage_limit(const OrderArguments& arguments) {
+  load::Cluster cluster = read_running_cluster(arguments.cluster);
+  const exchange::MarketId market = unwrap_option("--market", cluster.find_market(arguments.market));
+  submit_for_account(cluster, arguments, exchange::SetLeverageLimit{market, arguments.max_leverage});
 }
 
 void fund_insurance(const OrderArguments& arguments) {
@@ -494,6 +516,12 @@ void add_order_command(CLI::App& app) {
   loss_limit.add_option("--ppm", arguments->loss_limit_ppm, "Millionths of the equity per day; 1000000 for no limit")
       ->required()
       ->check(CLI::Range(0U, exchange::kNoLossLimitPpm));
+  CLI::App& leverage =
+      add_action(order, "set-leverage", "Limit the account's leverage in a market; a trade key can only lower it",
+                 arguments, set_leverage_limit);
+  add_account_options(leverage, arguments->account, true);
+  leverage.add_option("--market", arguments->market, "A market's symbol or index")->required();
+  leverage.add_option("--max-leverage", arguments->max_leverage, "An integer; 0 removes the limit")->required();
   add_publish_prices_command(order);
   add_order_status_command(order);
 }

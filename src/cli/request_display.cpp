@@ -155,6 +155,12 @@ class RequestDisplay {
     return fmt::format("trade keys may lose {} of the equity per day", format_percentage(event.loss_limit_ppm));
   }
 
+  [[nodiscard]] std::string describe_event(const exchange::LeverageLimitSet& event) const {
+    return fmt::format(
+        "leverage limit in {}: {}", format_.get_symbol(event.market),
+        event.max_leverage == exchange::kNoLeverageLimit ? "none" : fmt::format("{}x", event.max_leverage));
+  }
+
   [[nodiscard]] static std::string describe_event(const exchange::ActionRejected& event) {
     if (event.reason == exchange::RejectReason::unknown_order) return "the order is not open";
     return fmt::format("rejected: {}", enum_to_string(event.reason, ""));
@@ -222,6 +228,8 @@ void fail_on_rejection(const std::vector<exchange::Event>& events) {
     if (reject->reason == exchange::RejectReason::unknown_recipient) {
       error.message += "; no account has this key. Check --recipient, or pass --create-account";
     }
+    if (reject->reason == exchange::RejectReason::has_open_orders)
+      error.message += "; cancel the orders in this market first";
     if (reject->reason == exchange::RejectReason::is_trigger_order) error.message += "; add --trigger";
     if (reject->reason == exchange::RejectReason::trigger_price_reached) {
       error.message += "; it would fire at once. A long's stop-loss is below the price, and its take-profit above";

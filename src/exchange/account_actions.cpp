@@ -4,7 +4,7 @@
 namespace furrow::exchange {
 namespace {
 
-// Deposits create accounts, and owners add trade keys, without a fee in the first quarter of each table.
+// A deposit's account, a trade key and a leverage limit need no fee in the first quarter of their tables.
 Amount get_table_entry_fee(const BlockContext& block, std::uint64_t entry_count) {
   return 4 * entry_count >= block.limits.max_accounts ? block.state.amounts.entry_fee : 0;
 }
@@ -96,6 +96,14 @@ Rejection withdraw_collateral(BlockContext& block, const ActionContext& context,
   return std::nullopt;
 }
 
+// Includes the orders that await their removal.
+bool has_market_orders(Orders& orders, AccountId id, MarketId market) {
+  bool has_orders = false;
+  orders.sort_account_orders(id);
+  orders.get_account_orders().visit_oldest_orders(kNewestLayer, id, {&market, 1}, [&](Slot) { has_orders = true; });
+  return has_orders;
+}
+
 }  // namespace
 
 Rejection execute_action(BlockContext& block, const ActionContext& context, const Withdraw& action) {
@@ -178,6 +186,32 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
   context.account->trade_key_loss = 0;
   block.events.emplace_back(
       TradeKeyLossLimitSet{context.account.allocate_stamp(), context.index, action.loss_limit_ppm});
+  return std::nullopt;
+}
+
+Rejection execute_action(BlockContext& block, const ActionContext& context, const SetLeverageLimit& action) {
+  State& state = block.state;
+  const AccountHandle account = context.account;
+  const auto [market, limit] = action;
+  if (market >= state.config.get_end_market()) return RejectReason::unknown_market;
+  const Leverage old_limit = state.get_max_leverage(account.id, market);
+  const bool is_new = limit != kNoLeverageLimit && old_limit == kNoLeverageLimit;
+  const bool is_lower = is_new || (limit != kNoLeverageLimit && limit < old_limit);
+  const Amount fee = is_new ? get_table_entry_fee(block, state.leverage_limits.get_count()) : 0;
+  if (context.trade_key != nullptr && (fee != 0 || (!is_lower && limit != old_limit)))
+    return RejectReason::unauthorized;
+  // Those orders have reserved less margin than their fills would need, so they could show a depth that is not there.
+  if (is_lower && has_market_orders(state.orders, account.id, market)) return RejectReason::has_open_orders;
+  if (is_new && state.leverage_limits.get_count() >= block.limits.max_accounts) return RejectReason::account_limit;
+  const Position& position = state.positions.get_position(account.id, market);
+  const LotValues values = state.markets.get_lot_values(kNewestLayer, market);
+  const Int128 amount = values.limit_leverage(limit).compute_initial_margin(position.size) -
+                        values.limit_leverage(old_limit).compute_initial_margin(position.size) + fee;
+  if (amount > 0 && !can_debit(block, account, amount)) return RejectReason::insufficient_margin;
+  pay_entry_fee(block, account, fee);
+  if (position.is_used()) state.portfolios.record_leverage_change(account, position, values, limit);
+  state.leverage_limits.set_max_leverage(account, market, limit);
+  block.events.emplace_back(LeverageLimitSet{account.allocate_stamp(), context.index, market, limit});
   return std::nullopt;
 }
 

@@ -31,6 +31,11 @@ std::optional<Price> find_liquidation_price(const MarketConfig& market, const Ac
   return clamp_price(safe_price);
 }
 
+Leverage find_max_leverage(std::span<const LeverageLimit> limits, const Position& position) {
+  const auto limit = std::ranges::lower_bound(limits, position.get_market().value, {}, &LeverageLimit::market_index);
+  return limit != limits.end() && limit->market_index == position.market_index ? limit->max_leverage : kNoLeverageLimit;
+}
+
 PositionInfo make_position_info(const ExchangeConfig& config, const ValuedPosition& valued, const AccountRisk& risk) {
   const auto& [position, values] = valued;
   return {position.get_market(),
@@ -47,7 +52,8 @@ AccountInfo make_account_info(const ExchangeConfig& config, AccountRecords recor
   const ResourceAmounts amounts{config};
   const Account& account = records.account;
   AccountRisk risk{account.collateral};
-  for (const auto& [position, values] : records.positions) risk.add_position(position, values);
+  for (const auto& [position, values] : records.positions)
+    risk.add_position(position, values.limit_leverage(find_max_leverage(records.leverage_limits, position)));
   const Allowance allowance{amounts, account, risk.equity, time_ms};
   const Int128 reserved_equity = std::max(risk.initial_margin + account.order_margin,
                                           Int128{account.count_funded_orders()} * amounts.equity_per_order);
@@ -74,6 +80,8 @@ AccountInfo make_account_info(const ExchangeConfig& config, AccountRecords recor
   std::ranges::transform(records.trigger_orders, std::back_inserter(info.trigger_orders), describe_trigger_order);
   std::ranges::transform(records.subaccount_keys, std::back_inserter(info.subaccounts), get_subaccount_index);
   std::ranges::sort(info.subaccounts);
+  for (const LeverageLimit& limit : records.leverage_limits)
+    info.leverage_limits.push_back({MarketId{limit.market_index}, limit.max_leverage});
   return info;
 }
 

@@ -22,6 +22,7 @@ struct AccountRecords {
   std::vector<ValuedPosition> positions;     // By market.
   std::vector<TriggerOrder> trigger_orders;  // By client order id.
   std::vector<PublicKey> subaccount_keys;
+  std::vector<LeverageLimit> leverage_limits;  // By market.
 };
 
 // `time_ms` is the block time.

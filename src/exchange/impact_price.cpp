@@ -68,7 +68,7 @@ class ImpactPriceSearch {
   [[nodiscard]] bool try_add_fill(Slot slot) {
     const Order& order = get_order(slot);
     const Account& account = state_.accounts.get_account(kNewestLayer, order.account);
-    const LotValues values = state_.markets.get_lot_values(kNewestLayer, market_);
+    const LotValues values = state_.get_lot_values(order.account, market_);
     auto& [counted, counted_key_loss] = counted_fills_[order.account.value];
     const Int128 lots = order.resting_lots;
     const Int128 price_loss = lots * get_sign(side_) * (order.price.value - values.mark_price);

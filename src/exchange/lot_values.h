@@ -20,6 +20,14 @@ struct LotValues {
   [[nodiscard]] std::int64_t get_tolerance() const { return maintenance_margin / 4; }
   [[nodiscard]] std::int64_t get_max_step() const { return divide_rounding_up(maintenance_margin, 2); }
 
+  // Returns the values for an account with this limit in the market.
+  [[nodiscard]] LotValues limit_leverage(Leverage max_leverage) const {
+    LotValues values = *this;
+    if (max_leverage != kNoLeverageLimit)
+      values.initial_margin = std::max<std::int64_t>(initial_margin, divide_rounding_up(mark_price, max_leverage));
+    return values;
+  }
+
   [[nodiscard]] Int128 compute_initial_margin(SignedQuantity size) const {
     if (size == 0) return 0;
     return std::max(Int128{get_magnitude(size)} * (initial_margin + get_lag(size)), Int128{2} * min_position_margin);

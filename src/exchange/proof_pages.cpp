@@ -81,6 +81,9 @@ class PageSelector {
                                           [&](Slot slot) { pages_.push_back(kTradeKeyTable.get_page(slot)); });
     state_.trigger_orders.visit_account_orders(view_, id,
                                                [&](Slot slot) { pages_.push_back(kTriggerOrderTable.get_page(slot)); });
+    state_.leverage_limits.visit_account_limits(view_, id, [&](Slot slot, const LeverageLimit& /*limit*/) {
+      pages_.push_back(kLeverageLimitTable.get_page(slot));
+    });
     state_.positions.visit_position_slots(view_, id, [&](Slot slot, const Position& position) {
       pages_.push_back(kPositionTable.get_page(slot));
       pages_.push_back(kMarketTable.get_page(position.market_index));

@@ -51,11 +51,12 @@ inline constexpr ProvableTable<Position> kPositionTable{"positions", 0x600'0000,
 inline constexpr ProvableTable<Order> kOrderTable{"orders", 0x6C0'0000,
                                                   kMaxLimit + (kMaxLimit / kOrdersPerReservedSlot) + 1};
 inline constexpr ProvableTable<TriggerOrder> kTriggerOrderTable{"trigger_orders", 0x740'0000, kMaxLimit + 1};
+inline constexpr ProvableTable<LeverageLimit> kLeverageLimitTable{"leverage_limits", 0x7A0'0000, kMaxLimit + 1};
 
-inline constexpr std::tuple kProvableTables{kVersionTable,  kGlobalsTable,       kOwnerKeyPoolTable, kOrderPoolTable,
-                                            kMarketTable,   kMarketDetailsTable, kBookHeaderTable,   kBookLevelTable,
-                                            kOwnerKeyTable, kAccountTable,       kPortfolioTable,    kTradeKeyTable,
-                                            kPositionTable, kOrderTable,         kTriggerOrderTable};
+inline constexpr std::tuple kProvableTables{
+    kVersionTable,    kGlobalsTable,   kOwnerKeyPoolTable, kOrderPoolTable,    kMarketTable,    kMarketDetailsTable,
+    kBookHeaderTable, kBookLevelTable, kOwnerKeyTable,     kAccountTable,      kPortfolioTable, kTradeKeyTable,
+    kPositionTable,   kOrderTable,     kTriggerOrderTable, kLeverageLimitTable};
 
 // Returns the index in kBookLevelTable of a side's best level. The worse levels follow it.
 [[nodiscard]] constexpr std::uint64_t get_first_level_index(MarketId market, Side side) {

@@ -193,6 +193,11 @@ class QueryEvaluator {
     records.trigger_orders = *std::move(trigger_orders);
     std::ranges::sort(records.trigger_orders, {}, &TriggerOrder::client_order_id);
 
+    auto leverage_limits = state_.read_account_records(kLeverageLimitTable, id, account->leverage_limit_count);
+    FURROW_RETURN_IF_ERROR(leverage_limits);
+    records.leverage_limits = *std::move(leverage_limits);
+    std::ranges::sort(records.leverage_limits, {}, &LeverageLimit::market_index);
+
     auto positions = state_.read_account_records(kPositionTable, id, portfolio->position_count);
     FURROW_RETURN_IF_ERROR(positions);
     std::ranges::sort(*positions, {}, &Position::market_index);

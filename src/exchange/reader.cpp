@@ -58,6 +58,8 @@ class ViewReader final : public ExchangeReader {
         view_, id, [&](Slot slot) { records.trigger_orders.push_back(state_->trigger_orders.get_order(view_, slot)); });
     state_->accounts.get_owner_keys().visit_subaccounts(
         view_, id.value + 1, [&](Slot /*slot*/, const OwnerKey& key) { records.subaccount_keys.push_back(key.key); });
+    state_->leverage_limits.visit_account_limits(
+        view_, id, [&](Slot /*slot*/, const LeverageLimit& limit) { records.leverage_limits.push_back(limit); });
     return make_account_info(config_, std::move(records), globals_.time_ms);
   }
 

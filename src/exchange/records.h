@@ -142,17 +142,20 @@ struct Account {
   std::uint32_t allowance_period;  // Of the last refill, modulo 2^32.
   std::int32_t allowance_points;   // Allowance defines their meaning.
   Slot portfolio;                  // kNoSlot until the first fill.
-  std::uint16_t has_position;
+  std::uint8_t has_position;
+  std::uint8_t has_leverage_limit;
   std::uint16_t overdraft_points;
   std::uint32_t trade_key_count;
   std::uint32_t trade_key_loss_limit_ppm;
   Amount trade_key_loss;  // What LossBudget had not refilled at the following time.
   UnixTimeMs trade_key_loss_time_ms;
   std::uint32_t trigger_order_count;
-  std::array<std::uint8_t, 36> reserved;
+  std::uint32_t leverage_limit_count;
+  std::array<std::uint8_t, 32> reserved;
   FURROW_RECORD(Account, collateral, order_margin, last_sequence, cancel_all_deadline_ms, order_count,
                 cancelled_order_count, allowance_period, allowance_points, portfolio, has_position, trade_key_count,
-                trade_key_loss_limit_ppm, trade_key_loss, trade_key_loss_time_ms, trigger_order_count)
+                trade_key_loss_limit_ppm, trade_key_loss, trade_key_loss_time_ms, trigger_order_count,
+                leverage_limit_count)
 
   [[nodiscard]] std::uint32_t get_live_order_count() const { return order_count - cancelled_order_count; }
   // Each of these orders needs equity_per_order.
@@ -185,6 +188,17 @@ struct TradeKey {
   [[nodiscard]] bool is_used() const { return is_active != 0; }
 };
 static_assert(sizeof(TradeKey) == 64);
+
+struct LeverageLimit {
+  AccountId account;
+  std::uint16_t market_index;
+  Leverage max_leverage;  // 0 in a released slot.
+  std::array<std::uint8_t, 8> reserved;
+  FURROW_RECORD(LeverageLimit, account, market_index, max_leverage)
+
+  [[nodiscard]] bool is_used() const { return max_leverage != kNoLeverageLimit; }
+};
+static_assert(sizeof(LeverageLimit) == 16);
 
 struct Position {
   Int128 cost;          // Of the open lots; never negative.

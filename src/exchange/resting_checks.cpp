@@ -71,7 +71,7 @@ bool can_reserve_margin(const BlockContext& block, const Order& order, Slot repl
   const SignedQuantity size = state.positions.get_size(order.account, order.get_market());
   if (order_margin > INT64_MAX || compute_reducible_quantity(size, order.get_side()).value == 0) return false;
   AccountRisk risk = state.portfolios.compute_risk(state.accounts.get_account(kNewestLayer, order.account));
-  risk.add_margins(size, state.markets.get_lot_values(kNewestLayer, order.get_market()), -1);
+  risk.add_margins(size, state.get_lot_values(order.account, order.get_market()), -1);
   return order_margin <= risk.equity - risk.initial_margin;
 }
 

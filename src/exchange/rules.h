@@ -61,6 +61,8 @@ void run_timed_cancels(BlockContext& block);
                                        const SetTradeKeyLossLimit& action);
 [[nodiscard]] Rejection execute_action(BlockContext& block, const ActionContext& context,
                                        const TransferToExistingAccount& action);
+[[nodiscard]] Rejection execute_action(BlockContext& block, const ActionContext& context,
+                                       const SetLeverageLimit& action);
 
 // These need no account, and check `signer` themselves.
 [[nodiscard]] Rejection execute_system_action(BlockContext& block, const PublicKey& signer, ActionIndex index,

@@ -29,7 +29,7 @@ struct State {
         accounts{store, config.limits, hasher},
         orders{store, config, hasher},
         positions{store, config, hasher},
-        portfolios{store, config.limits, markets, positions, work},
+        portfolios{store, config.limits, markets, positions, leverage_limits, work},
         deposit_ids{store, config.limits.max_deposit_ids},
         book_headers{store, kBookHeaderTable.capacity, kBookHeaderTable.first_page},
         book_levels{store, kBookLevelTable.capacity, kBookLevelTable.first_page},
@@ -38,13 +38,22 @@ struct State {
         sessions{store, config.limits, hasher},
         trigger_orders{store, config.limits},
         deposit_approvals{store},
-        stored_config{store, config} {}
+        stored_config{store, config},
+        leverage_limits{store, config.limits} {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
   // Negative only if imported debt exceeded all the equity that could be written down.
   [[nodiscard]] Int128 get_insurance_fund(const Globals& current_globals) const {
     return config.initial_insurance_fund + current_globals.insurance_fund_change;
+  }
+
+  [[nodiscard]] Leverage get_max_leverage(AccountId id, MarketId market) const {
+    return leverage_limits.get_max_leverage(accounts.get_account(kNewestLayer, id), id, market);
+  }
+  // Returns the market's values with the account's own initial margin.
+  [[nodiscard]] LotValues get_lot_values(AccountId id, MarketId market) const {
+    return markets.get_lot_values(kNewestLayer, market).limit_leverage(get_max_leverage(id, market));
   }
 
   // Only the store's thread uses the members before `amounts`.
@@ -71,6 +80,7 @@ struct State {
   TriggerOrders trigger_orders;
   DepositApprovals deposit_approvals;
   StoredConfig stored_config;
+  LeverageLimits leverage_limits;
 };
 
 // What the rules work on while a block executes.

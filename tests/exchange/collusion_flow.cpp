@@ -287,6 +287,9 @@ void CollusionFlow::add_group_step(const EventLedger& ledger, TestBlock& block) 
   const std::uint32_t member = draw_member();
   const std::uint32_t partner = (member + draw_integer(1, kMemberCount - 1)) % kMemberCount;
   if (conditions_.has_subaccounts && draw_flag(0.1)) return add_theft_attempt(block);
+  if (conditions_.has_leverage_limits && draw_flag(0.3))
+    block.requests.push_back(
+        make_request(member, {SetLeverageLimit{draw_market(), draw_element<Leverage>({0, 0, 1, 5, 100})}}));
   if (conditions_.has_hedges && draw_flag(0.8)) return add_hedge(ledger, member, partner, block);
   if (conditions_.has_trigger_orders && draw_flag(0.4)) return add_group_triggers(ledger, member, partner, block);
   PlaceOrder order{draw_market(), draw_element({Side::buy, Side::sell})};

@@ -29,6 +29,7 @@ struct MarketConditions {
   bool has_trigger_orders = false;  // Of the group, and stop-losses of the other accounts.
   // The first member is the parent of the others. The account whose trade key the group holds has a subaccount too.
   bool has_subaccounts = false;
+  bool has_leverage_limits = false;  // The group sets and removes them between its trades.
 
   [[nodiscard]] bool has_constant_prices() const {
     return !has_price_drift && !has_price_gaps && !has_oracle_outages && !has_single_gap();

@@ -158,6 +158,8 @@ Action RandomFlow::draw_trigger_action() {
 
 Action RandomFlow::draw_action(OrderId last_order_id) {
   if (has_trigger_orders_ && draw_flag(0.4)) return draw_trigger_action();
+  if (has_subaccounts_ && draw_flag(0.06))
+    return SetLeverageLimit{draw_market(), draw_element<Leverage>({0, 1, 1, 2, 3, 7, UINT16_MAX})};
   const std::uint64_t permille = draw_integer(0, 999);
   if (permille < 650) return draw_order();
   if (permille < 830) {

@@ -11,6 +11,7 @@ class RandomFlow : public SeededRandom {
  public:
   // With `has_extreme_values`, prices, quantities and deposits span their whole ranges.
   // `has_trigger_orders` adds those, bracket orders and withdrawals with a destination.
+  // `has_subaccounts` adds those and leverage limits.
   RandomFlow(std::uint64_t seed, bool has_extreme_values, bool has_trigger_orders = false,
              bool has_subaccounts = false);
 

@@ -233,6 +233,10 @@ TEST(ReferenceModelTest, AgreesAcrossDiscardedForksAndSnapshots) {
   for (std::uint64_t seed = 1; seed <= get_seed_count() && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     for (const Event& event : DifferentialRun{seed, RandomFlow{seed, false}}.run_blocks()) coverage.add_event(event);
+    if (seed % 4 == 1) {
+      for (const Event& event : DifferentialRun{seed, RandomFlow{seed, false, false, true}}.run_blocks())
+        coverage.add_event(event);
+    }
     if (seed % 2 == 0) {
       for (const Event& event : DifferentialRun{seed, GovernedFlow{seed}}.run_blocks()) coverage.add_event(event);
       continue;
@@ -243,7 +247,7 @@ TEST(ReferenceModelTest, AgreesAcrossDiscardedForksAndSnapshots) {
   coverage.expect_complete();
 }
 
-TEST(ReferenceModelTest, AgreesOnSubaccounts) {
+TEST(ReferenceModelTest, AgreesOnSubaccountsAndLeverageLimits) {
   int subaccount_withdrawal_count = 0;
   for (std::uint64_t seed = 1; seed <= get_seed_count() && !HasFailure(); seed += 2) {
     SCOPED_TRACE(fmt::format("seed {}", seed));

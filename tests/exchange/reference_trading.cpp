@@ -61,12 +61,18 @@ bool ReferenceModel::is_too_small(Price price, Quantity quantity) const {
   return Integer{price.value} * quantity.value < convert_to_units(config_.resource_prices.min_notional_micros);
 }
 
-ReferenceModel::Integer ReferenceModel::sum_initial_margin(const ModelPositions& positions) const {
+ReferenceModel::Integer ReferenceModel::get_leverage_margin(AccountId id, MarketId market, std::int64_t price) const {
+  const auto& limits = accounts_[id.value].leverage_limits;
+  return limits.contains(market) ? divide_up(price, limits.at(market)) : Integer{0};
+}
+
+ReferenceModel::Integer ReferenceModel::sum_initial_margin(AccountId id, const ModelPositions& positions) const {
   Integer margin;
   for (const auto& [market, position] : positions) {
-    const Integer lot_initial = apply_rate(get_mark(market), config_.markets[market.value].initial_margin_ppm) +
-                                get_lot_lag(market, position.size) +
-                                (get_mark(market) * std::min(markets_[market.value].stale_seconds, 3'600U) / 3'600);
+    const Integer market_margin = apply_rate(get_mark(market), config_.markets[market.value].initial_margin_ppm) +
+                                  (get_mark(market) * std::min(markets_[market.value].stale_seconds, 3'600U) / 3'600);
+    const Integer lot_initial =
+        std::max(market_margin, get_leverage_margin(id, market, get_mark(market))) + get_lot_lag(market, position.size);
     margin += std::max(std::abs(position.size) * lot_initial,
                        2 * convert_to_units(config_.resource_prices.min_position_margin_micros));
   }

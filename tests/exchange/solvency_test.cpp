@@ -277,6 +277,18 @@ TEST(SolvencyTest, HoldsWithSubaccountsUnderAllConditions) {
                      .has_subaccounts = true});
 }
 
+TEST(SolvencyTest, GroupGainsNothingFromLeverageLimitsAtConstantPrices) {
+  search_for_profit({.has_leverage_limits = true});
+}
+
+TEST(SolvencyTest, HoldsWithLeverageLimitsUnderAllConditions) {
+  search_for_profit({.has_price_drift = true,
+                     .has_price_gaps = true,
+                     .has_oracle_outages = true,
+                     .has_outside_trades = true,
+                     .has_leverage_limits = true});
+}
+
 TEST(SolvencyTest, HoldsAcrossOracleOutages) { search_for_profit({.has_oracle_outages = true}); }
 
 TEST(SolvencyTest, HoldsUnderAllConditionsTogether) { search_for_profit({true, true, true, true}); }

@@ -118,6 +118,8 @@ class RandomTrader:
         }
         if action_type == "WithdrawTo":
             fields["destination"] = bytes(choice((0, 1, 20, 64, 65)))
+        elif action_type == "SetLeverageLimit":
+            fields["max_leverage"] = choice((0, 1, 2, 3, 7, 65_535))
         elif action_type == "PlaceTriggerOrder":
             fields |= self.make_exit(market, choice((0, 1))) | {"is_reduce_only": choice((False, True))}
             fields["quantity"] = choice((None, fields["quantity"], fields["quantity"]))
@@ -301,6 +303,39 @@ def test_model_agrees_on_subaccounts(start_localnet: Callable[..., Localnet], tm
     assert dict(summary.examples) == {}
     assert summary.counters["chain_accounts"] == 3 * len(parents)
     assert summary.counters["chain_fills"] > 0
+
+
+def test_model_agrees_on_leverage_limits(start_localnet: Callable[..., Localnet], tmp_path: Path) -> None:
+    parameters_file = tmp_path / "parameters.json"
+    exchange = {"limits": {"max_accounts": 20}, "resource_prices": RESOURCE_PRICES}
+    parameters_file.write_text(json.dumps({"exchange": exchange}))
+    localnet = start_localnet("--parameters", parameters_file, market_count=MARKET_COUNT)
+    trader, observer = RandomTrader(localnet, seed=1), localnet.validators[0]
+    owners, choice = trader.owners, trader.random.choice
+    del trader.trade_keys[1:]
+    deposits = [{"type": "Deposit", "recipient": bytes(key.verify_key), "amount": 3_000_000} for key in owners]
+    trader.send_request(trader.bridge_key, deposits)
+    weights = {
+        "PlaceOrder": 30,
+        "SetLeverageLimit": 8,
+        "ReplaceOrder": 4,
+        "CancelAll": 4,
+        "AddTradeKey": 1,
+        "Withdraw": 1,
+    }
+    for index in range(600):
+        if index % 15 == 0:
+            trader.prices = [price * choice((97, 99, 101, 103)) // 100 for price in trader.prices]
+            for key in trader.oracle_keys:
+                trader.send_request(key, [trader.make_action("UpdateOraclePrices")])
+            observer.wait_until_ready(observer.get_committed_height() + 1)
+        names, owner = trader.random.choices(list(weights), list(weights.values()), k=6), choice(owners)
+        trader.send_request(choice((owner, owner, *trader.trade_keys)), list(map(trader.make_action, names)), owner)
+
+    summary = summarize_chain(Cluster(trader.chain, [validator.api_url for validator in localnet.validators], set()), 2)
+    assert dict(summary.examples) == {}
+    assert summary.counters["chain_fills"] > 0
+    assert any(observer.fetch_json(f"/v1/accounts/{bytes(key.verify_key).hex()}")["leverage_limits"] for key in owners)
 
 
 def test_model_agrees_on_reordered_sessions_of_several_keys(

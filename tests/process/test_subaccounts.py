@@ -60,12 +60,13 @@ def test_client_opens_and_closes_isolated_positions(client: furrow.BlockingClien
         assert client.open_isolated_position(market, "buy", "0.1", margin="20", exits=exits).filled_quantity == 1_000
         account = client.fetch_account(subaccount_key)
         assert ([position.size for position in account.positions], len(account.trigger_orders)) == ([1_000], 1)
-        assert client.fetch_account().positions == []
+        with pytest.raises(furrow.InvalidInputError, match="close_isolated_position"):
+            client.close_position(market)
         assert client.close_isolated_position(market).filled_quantity == 1_000
         assert client.fetch_account(subaccount_key).equity == 0
     round_trip_cost = 200_000 + 80_000  # The spread and two taker fees.
     assert client.fetch_account().collateral == collateral - DOLLAR - 3 * round_trip_cost
-    assert client.close_isolated_position(market) is None
+    assert (client.close_isolated_position(market), client.close_position(market)) == (None, None)
 
 
 def test_commands_act_for_a_subaccount(client: furrow.BlockingClient, shared_localnet: Localnet) -> None:
@@ -97,5 +98,7 @@ def test_commands_open_and_close_an_isolated_position(client: furrow.BlockingCli
     run_client(*command, "--stop-loss", 1100)
     assert fetch_account("--subaccount", 1002)["positions"][0]["size"] == -10_000
     assert "isolated margin in M2-PERP" in run_client("account", "--key", key_file).stdout
+    assert "--isolated" in run_client("order", "close", *options, expected_exit_code=ExitCode.FAILURE).stderr
     run_client("order", "close", *options, "--isolated")
+    run_client("order", "close", *options)
     assert fetch_account()["collateral"] == 999 * DOLLAR - 2_800_000

@@ -43,6 +43,28 @@ def test_both_clients_set_and_show_the_loss_limit(client: furrow.BlockingClient,
     assert "25.000000 remain of 2.5%" in shared_localnet.run_client("account", "--key", key_file).stdout
 
 
+def test_both_clients_set_and_show_a_leverage_limit(client: furrow.BlockingClient, shared_localnet: Localnet) -> None:
+    key_file = shared_localnet.create_funded_key("cautious", "1000")
+    key, market = furrow.load_key(key_file), client.get_market(3)
+    client.execute_actions(market.make_order("sell", "1000", "5")).raise_for_rejection()
+    client.execute_actions(furrow.SetLeverageLimit(market.index, 3), key=key).raise_for_rejection()
+    with pytest.raises(furrow.ActionRejectedError, match="insufficient_margin"):
+        client.execute_market_order(market, "buy", "3", key=key)
+    client.execute_market_order(market, "buy", "1", key=key)
+    account = client.fetch_account(key.public_key)
+    assert (account.leverage_limits, account.initial_margin) == ([furrow.LeverageLimit(3, 3)], 333_340_000)
+
+    command = ("order", "set-leverage", "--key", key_file, "--market", "M3-PERP", "--max-leverage")
+    assert "M3-PERP: 2x" in shared_localnet.run_client(*command, 2).stdout
+    assert "leverage limit in M3-PERP: 2x" in shared_localnet.run_client("account", "--key", key_file).stdout
+    client.execute_actions(market.make_order("buy", "900", "0.1"), key=key).raise_for_rejection()
+    output = shared_localnet.run_client(*command, 1, expected_exit_code=ExitCode.REQUEST_REJECTED)
+    assert "cancel the orders" in output.stderr
+    shared_localnet.run_client(*command, 65_536, expected_exit_code=ExitCode.USAGE_ERROR)
+    shared_localnet.run_client(*command, 0)
+    assert client.fetch_account(key.public_key).initial_margin == 100 * DOLLAR
+
+
 def test_status_of_an_unfilled_order_gives_its_whole_quantity(client: furrow.BlockingClient) -> None:
     orders = [
         furrow.PlaceOrder(0, "buy", 90_001, 70, 1),

@@ -25,6 +25,7 @@ RECORDS = {
     "WithdrawTo": "amount:i64 destination:bytes",
     "PlaceTriggerOrder": "market:u16 side:Side kind:TriggerKind trigger_price:u32 client_order_id:u64 quantity:u64? "
     "limit_price:u32? max_slippage_ppm:u32 is_reduce_only:bool",
+    "SetLeverageLimit": "market:u16 max_leverage:u16",
     "CancelTriggerOrder": "client_order_id:u64",
     "ExitOrder": "kind:TriggerKind trigger_price:u32 client_order_id:u64 limit_price:u32? max_slippage_ppm:u32",
     "PlaceBracketOrder": "market:u16 side:Side price:u32 quantity:u64 client_order_id:u64 exits:ExitOrder[] "
@@ -77,6 +78,7 @@ RECORDS = {
     "TriggerOrderResized": "account:AccountStamp order:TriggerOrderInfo",
     "TriggerOrderCancelled": "account:AccountStamp action_index:u16? order:TriggerOrderInfo reason:CancelReason",
     "TriggerOrderFired": "account:AccountStamp order:TriggerOrderInfo mark_price:u32 rejection:RejectReason?",
+    "LeverageLimitSet": "account:AccountStamp action_index:u16 market:u16 max_leverage:u16",
     "DepositApproved": "action_index:u16 deposit_id:u64 approval_count:u8",
     "ResultPages": "bytes:bytes page_end_offsets:u32[]",
     # Blocks and proofs.
@@ -198,13 +200,14 @@ RECORDS = {
 VARIANTS = {
     "Action": "PlaceOrder CancelOrder ReplaceOrder CancelOrderById CancelAll ScheduleCancelAll Deposit Withdraw "
     "Transfer AddTradeKey RevokeTradeKey UpdateOraclePrices CancelAllInMarket DepositOnce FundInsurance Sequence "
-    "SetTradeKeyLossLimit TransferToExistingAccount WithdrawTo PlaceTriggerOrder PlaceBracketOrder CancelTriggerOrder",
+    "SetTradeKeyLossLimit TransferToExistingAccount WithdrawTo PlaceTriggerOrder PlaceBracketOrder CancelTriggerOrder "
+    "SetLeverageLimit",
     "Event": "OrderPlaced OrderCancelled OrderReplaced Fill ActionRejected CancelRecorded CancelAllAccepted "
     "CancelAllScheduled Deposited Withdrawn Transferred TradeKeyChanged OraclePricesAccepted MarkPriceUpdated "
     "FundingApplied AccountLiquidated CancelAllInMarketAccepted OrderReduced RemainderCancelled EntryFeePaid "
     "InsuranceFunded MarketStatusChanged SessionAdvanced MarketStreamAdvanced TradeKeyLossLimitSet "
     "WithdrawalRecorded DepositRecorded TriggerOrderPlaced TriggerOrderResized TriggerOrderCancelled TriggerOrderFired "
-    "DepositApproved",
+    "DepositApproved LeverageLimitSet",
     "ClientFrame": "SubmitFrame WatchFrame SubscribeFrame UnsubscribeFrame ConfigureFrame",
     "Stream": "AccountStream BookStream TradeStream PriceStream",
     "ServerFrame": "AcceptedFrame RefusedFrame PendingFrame RetractedFrame CommittedFrame ExpiredFrame UnknownFrame "
@@ -231,7 +234,7 @@ ENUMERATIONS = {
     "unknown_trade_key self_transfer too_many_prices position_limit market_stale price_outside_band "
     "duplicate_deposit withdrawals_suspended deposit_below_entry_fee below_min_notional invalid_recipient "
     "unknown_recipient invalid_destination invalid_slippage invalid_exits trigger_price_reached trigger_order_limit "
-    "is_trigger_order market_halted market_delisted",
+    "is_trigger_order market_halted market_delisted has_open_orders",
     "ErrorCode": "no_quorum consensus_stalled recovering syncing disk_full overloaded rate_limited malformed too_large "
     "invalid_signature expiry_too_soon expiry_too_late unknown_account not_found history_unavailable slow_reader "
     "too_many_subscriptions clock_skew superseded",

@@ -23,6 +23,8 @@ class LotValues(NamedTuple):
     maintenance: int
     long_initial: int = 0
     short_initial: int = 0
+    long_lag: int = 0
+    short_lag: int = 0
 
 
 @dataclass(slots=True, eq=False)
@@ -39,6 +41,7 @@ class Portfolio:
     id: int
     collateral: int = 0
     positions: dict[int, Position] = field(default_factory=dict)  # By market index.
+    leverage_limits: dict[int, int] = field(default_factory=dict)  # Likewise.
     # Sums over the positions, which are exact while `drift` is the valuator's.
     drift: int = 0
     profit: int = 0
@@ -73,11 +76,17 @@ class Valuator(Generic[P]):
             step = max(step, -(-change * UNIT_DRIFT // old.mark))
         self.drift += step
 
-    def get_margins(self, market_index: int, size: int) -> tuple[int, int]:
+    def get_margins(self, market_index: int, size: int, max_leverage: int = 0) -> tuple[int, int]:
         """Returns the initial and the maintenance margin of a position."""
         if size == 0:
             return 0, 0
-        _, _, maintenance, long_initial, short_initial = self.lot_values[market_index]
+        mark, _, maintenance, long_initial, short_initial, long_lag, short_lag = self.lot_values[market_index]
+        if max_leverage:
+            own_initial = -(-mark // max_leverage)
+            long_initial, short_initial = (
+                max(long_initial, own_initial + long_lag),
+                max(short_initial, own_initial + short_lag),
+            )
         initial, maintenance = (
             (size * long_initial, size * maintenance) if size > 0 else (-size * short_initial, -size * maintenance)
         )
@@ -88,7 +97,7 @@ class Valuator(Generic[P]):
         """Adds the position to the portfolio's sums, except for the exposure. A `sign` of -1 subtracts it."""
         size, values = position.size, self.lot_values[market_index]
         funding = size * (position.funding_index - values.funding_index) // PPM
-        initial, maintenance = self.get_margins(market_index, size)
+        initial, maintenance = self.get_margins(market_index, size, portfolio.leverage_limits.get(market_index, 0))
         portfolio.profit += sign * (size * values.mark + funding - (position.cost if size > 0 else -position.cost))
         portfolio.initial_margin += sign * initial
         portfolio.maintenance_margin += sign * maintenance
@@ -108,6 +117,11 @@ class Valuator(Generic[P]):
             portfolio.positions[market_index] = position
             self.add_position(portfolio, market_index, position, 1)
         return position
+
+    def set_leverage_limit(self, portfolio: P, market_index: int, max_leverage: int) -> None:
+        portfolio.leverage_limits[market_index] = max_leverage
+        portfolio.drift = -1
+        self.compute_equity(portfolio)
 
     def compute_equity(self, portfolio: P) -> int:
         """Also makes the portfolio's margins exact."""
@@ -132,10 +146,10 @@ class Valuator(Generic[P]):
 
     def has_free_equity(self, portfolio: P, amount: int) -> bool:
         """Returns whether the equity exceeds the initial margin by at least `amount`."""
+        # The drift does not bound the margin under a leverage limit.
         return (
-            self.get_equity_bound(portfolio) - portfolio.initial_margin >= amount
-            or self.compute_equity(portfolio) - portfolio.initial_margin >= amount
-        )
+            not portfolio.leverage_limits and self.get_equity_bound(portfolio) - portfolio.initial_margin >= amount
+        ) or self.compute_equity(portfolio) - portfolio.initial_margin >= amount
 
     def compute_surplus_bound(self, portfolio: P) -> int:
         """Returns a lower bound of equity minus maintenance margin that is negative only if it is exact."""

@@ -60,6 +60,7 @@ class TradingPage {
       client,
       () => this.marketData,
       () => this.accountView.describeBlocker(),
+      () => this.accountData?.portfolio.value?.account?.leverageLimits ?? [],
     );
     handleClicks("portfolio", "exit-side", ({ exitSide, market }) => {
       selectMarket(client.getMarket(Number(market)));

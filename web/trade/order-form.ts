@@ -5,6 +5,7 @@ import {
   attachExits,
   type Client,
   InvalidInputError,
+  type LeverageLimit,
   type Market,
   type PlaceOrder,
   Scale,
@@ -32,6 +33,7 @@ export class OrderForm {
     private readonly client: Client,
     private readonly getData: () => MarketData,
     private readonly getBlocker: () => string,
+    private readonly getLeverageLimits: () => LeverageLimit[],
   ) {
     handleClicks("book-section", "price", ({ price = "" }) => {
       this.form.getField("type").value = "limit";
@@ -91,7 +93,9 @@ export class OrderForm {
       value === undefined ? "–" : formatRoundedAmount(this.client, (value * BigInt(ppm)) / PARTS_PER_MILLION);
     return {
       "Order value": formatShare(PARTS_PER_MILLION),
-      "Margin to open": formatShare(market.config.initialMarginPpm),
+      "Margin to open": formatShare(
+        Math.round(market.computeInitialMarginRate(this.getLeverageLimits()) * Number(PARTS_PER_MILLION)),
+      ),
       "Taker fee": formatShare(market.config.takerFeePpm),
     };
   }

@@ -60,6 +60,10 @@ function checkOwner(owner: Uint8Array | undefined): Uint8Array {
   throw new InvalidInputError(`owner must be a Uint8Array of ${PUBLIC_KEY_BYTES} bytes, got ${describeValue(owner)}`);
 }
 
+function checkExits(exits: ExitOrder[]): void {
+  if (!Array.isArray(exits)) throw new InvalidInputError(`exits must be an array, got ${describeValue(exits)}`);
+}
+
 function formatAccountPath(owner: Uint8Array | undefined): string {
   return `/v1/accounts/${bytesToHex(checkOwner(owner))}`;
 }
@@ -144,7 +148,7 @@ export class Client {
     quantity: string,
     { exits = [], ...options }: SlippageOptions & { exits?: ExitOrder[] } = {},
   ): Promise<MarketOrderResult> {
-    if (!Array.isArray(exits)) throw new InvalidInputError(`exits must be an array, got ${describeValue(exits)}`);
+    checkExits(exits);
     const { markPrice } = await this.fetchMarket(selector);
     return this.executeTakerOrder(this.getMarket(selector).makeMarketOrder(side, markPrice, quantity, options), exits);
   }
@@ -159,7 +163,10 @@ export class Client {
     if (!account)
       throw new InvalidInputError("the key has no account or subaccount; a trade key needs the option owner");
     const size = account.positions.find((position) => position.market === market.index)?.size;
-    if (!size) return null;
+    if (!size) {
+      await this.checkNoIsolatedPosition(account, market);
+      return null;
+    }
     const quantity = market.quantity.formatUnits(getMagnitude(size));
     const side = size > 0n ? "sell" : "buy";
     return this.executeTakerOrder(
@@ -188,6 +195,7 @@ export class Client {
     quantity: string,
     { margin, exits = [], ...options }: SlippageOptions & { margin: string; exits?: ExitOrder[] },
   ): Promise<MarketOrderResult> {
+    checkExits(exits);
     const amount = this.collateral.parseDecimal(margin);
     return this.runIsolated(selector, async (subaccount, { markPrice }) => {
       const order = this.getMarket(selector).makeMarketOrder(side, markPrice, quantity, options);
@@ -369,6 +377,13 @@ export class Client {
     } finally {
       subaccount.close();
     }
+  }
+
+  /** A close that finds no position must not succeed while the caller may have meant the isolated one. */
+  private async checkNoIsolatedPosition({ owner, subaccounts }: Account, market: Market): Promise<void> {
+    const index = FIRST_ISOLATED_SUBACCOUNT + market.index;
+    if (subaccounts.includes(index) && (await this.fetchAccount(deriveSubaccountKey(owner, index)))?.positions.length)
+      throw new InvalidInputError(`the only position in ${market.symbol} is isolated; use closeIsolatedPosition`);
   }
 
   /** Takes the withdrawable amount of `subaccount`, unless that has a position. */

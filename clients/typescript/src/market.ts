@@ -13,6 +13,7 @@ import { InvalidInputError } from "./errors.js";
 import { generateRandomId, MAX_PRICE } from "./integers.js";
 import { computeSlippagePrice, parseSlippagePpm, type SlippageOptions } from "./market-orders.js";
 import { Scale } from "./scale.js";
+import type { LeverageLimit } from "./state/results.js";
 
 const MAX_LOTS = 2n ** 48n - 1n;
 
@@ -115,6 +116,12 @@ export class Market {
   /** `quantity` is the order's new total, including its past fills. */
   makeReplacement(clientOrderId: bigint, price: string, quantity: string): ReplaceOrder {
     return { type: "replace_order", clientOrderId, ...this.parseTerms(price, quantity) };
+  }
+
+  /** The initial margin of a new position of an account with these limits, as a fraction of its value. */
+  computeInitialMarginRate(leverageLimits: readonly LeverageLimit[]): number {
+    const limit = leverageLimits.find(({ market }) => market === this.index);
+    return Math.max(this.config.initialMarginPpm / 1_000_000, limit ? 1 / limit.maxLeverage : 0);
   }
 
   makeCancelAll(): CancelAllInMarket {

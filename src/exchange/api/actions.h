@@ -222,11 +222,19 @@ struct PlaceBracketOrder {
   }
 };
 
+// Raises the account's initial margin in one market to at least 1 / max_leverage. A trade key can only lower the limit.
+struct SetLeverageLimit {
+  static constexpr std::string_view kName = "set_leverage_limit";
+  MarketId market;
+  Leverage max_leverage = kNoLeverageLimit;
+  FURROW_RECORD(SetLeverageLimit, market, max_leverage)
+};
+
 using Action =
     std::variant<PlaceOrder, CancelOrder, ReplaceOrder, CancelOrderById, CancelAll, ScheduleCancelAll, Deposit,
                  Withdraw, Transfer, AddTradeKey, RevokeTradeKey, UpdateOraclePrices, CancelAllInMarket, DepositOnce,
                  FundInsurance, Sequence, SetTradeKeyLossLimit, TransferToExistingAccount, WithdrawTo,
-                 PlaceTriggerOrder, PlaceBracketOrder, CancelTriggerOrder>;
+                 PlaceTriggerOrder, PlaceBracketOrder, CancelTriggerOrder, SetLeverageLimit>;
 
 // A Sequence does not count.
 inline constexpr std::size_t kMaxActionsPerRequest = 256;

@@ -27,7 +27,7 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(RejectReason, std::uint8_t, too_many_actions, unkn
                               withdrawals_suspended, deposit_below_entry_fee, below_min_notional, invalid_recipient,
                               unknown_recipient, invalid_destination, invalid_slippage, invalid_exits,
                               trigger_price_reached, trigger_order_limit, is_trigger_order, market_halted,
-                              market_delisted)
+                              market_delisted, has_open_orders)
 
 BOOST_DEFINE_FIXED_ENUM_CLASS(CancelReason, std::uint8_t, requested, replaced, cancel_all, expired, self_trade,
                               reduce_only, liquidation, insufficient_margin, price_outside_band, market_stale,
@@ -274,7 +274,7 @@ struct RemainderCancelled {
   FURROW_RECORD(RemainderCancelled, account, order_id, client_order_id, market, cancelled_quantity, reason)
 };
 
-// The account paid the insurance fund for a new account or trade key. Precedes the action's outcome.
+// The account paid the insurance fund for a new account, trade key or leverage limit. Precedes the action's outcome.
 struct EntryFeePaid {
   static constexpr std::string_view kName = "entry_fee_paid";
   AccountStamp account;
@@ -413,13 +413,22 @@ struct DepositApproved {
   FURROW_RECORD(DepositApproved, action_index, deposit_id, approval_count)
 };
 
+struct LeverageLimitSet {
+  static constexpr std::string_view kName = "leverage_limit_set";
+  AccountStamp account;
+  ActionIndex action_index = 0;
+  MarketId market;
+  Leverage max_leverage = kNoLeverageLimit;
+  FURROW_RECORD(LeverageLimitSet, account, action_index, market, max_leverage)
+};
+
 using Event =
     std::variant<OrderPlaced, OrderCancelled, OrderReplaced, Fill, ActionRejected, CancelRecorded, CancelAllAccepted,
                  CancelAllScheduled, Deposited, Withdrawn, Transferred, TradeKeyChanged, OraclePricesAccepted,
                  MarkPriceUpdated, FundingApplied, AccountLiquidated, CancelAllInMarketAccepted, OrderReduced,
                  RemainderCancelled, EntryFeePaid, InsuranceFunded, MarketStatusChanged, SessionAdvanced,
                  MarketStreamAdvanced, TradeKeyLossLimitSet, WithdrawalRecorded, DepositRecorded, TriggerOrderPlaced,
-                 TriggerOrderResized, TriggerOrderCancelled, TriggerOrderFired, DepositApproved>;
+                 TriggerOrderResized, TriggerOrderCancelled, TriggerOrderFired, DepositApproved, LeverageLimitSet>;
 
 // Calls visit(stamp) for each AccountStamp of `event`, which is an Event or a const Event.
 template <typename AnyEvent, typename Visitor>

@@ -25,6 +25,12 @@ struct PositionInfo {
   FURROW_RECORD(PositionInfo, market, size, entry_notional, unrealized_profit, unsettled_funding, liquidation_price)
 };
 
+struct LeverageLimitInfo {
+  MarketId market;
+  Leverage max_leverage = 0;
+  FURROW_RECORD(LeverageLimitInfo, market, max_leverage)
+};
+
 struct AccountInfo {
   AccountId id;
   PublicKey owner;
@@ -44,13 +50,14 @@ struct AccountInfo {
   std::uint32_t allowance_per_minute = 0;
   Amount withdrawable_amount = 0;  // The limit of a withdrawal or a transfer.
   std::uint32_t trade_key_loss_limit_ppm = 0;
-  Amount trade_key_loss_budget = 0;              // What the fills of the trade keys' orders may still lose.
-  std::vector<TriggerOrderInfo> trigger_orders;  // By client_order_id.
-  std::vector<std::uint16_t> subaccounts;        // Their indexes, ascending.
+  Amount trade_key_loss_budget = 0;                // What the fills of the trade keys' orders may still lose.
+  std::vector<TriggerOrderInfo> trigger_orders;    // By client_order_id.
+  std::vector<std::uint16_t> subaccounts;          // Their indexes, ascending.
+  std::vector<LeverageLimitInfo> leverage_limits;  // By market.
   FURROW_RECORD(AccountInfo, id, owner, collateral, equity, initial_margin, maintenance_margin, order_margin,
                 open_order_count, cancel_all_deadline_ms, last_sequence, last_fill_height, positions, trade_keys,
                 remaining_allowance, allowance_capacity, allowance_per_minute, withdrawable_amount,
-                trade_key_loss_limit_ppm, trade_key_loss_budget, trigger_orders, subaccounts)
+                trade_key_loss_limit_ppm, trade_key_loss_budget, trigger_orders, subaccounts, leverage_limits)
 };
 
 struct OrderInfo {

@@ -51,4 +51,8 @@ BOOST_DEFINE_FIXED_ENUM_CLASS(TriggerKind, std::uint8_t, stop_loss, take_profit)
 
 [[nodiscard]] constexpr Side get_opposite_side(Side side) { return side == Side::buy ? Side::sell : Side::buy; }
 
+// A position's value divided by its initial margin.
+using Leverage = std::uint16_t;
+inline constexpr Leverage kNoLeverageLimit = 0;
+
 }  // namespace furrow::exchange

@@ -63,7 +63,8 @@ std::vector<StateQuery> commit_example_state(ProvingExchange& exchange) {
   const std::vector<RequestBody> requests{
       {.signer = config.bridge_key, .actions = {DepositOnce{maker, kDeposit, 1}, DepositOnce{taker, kDeposit / 10, 2}}},
       {.signer = maker,
-       .actions = {AddTradeKey{PublicKey{{3}}}, PlaceOrder{{0}, Side::sell, get_price(0, 10), {9'000}, {7}},
+       .actions = {AddTradeKey{PublicKey{{3}}}, SetLeverageLimit{{1}, 20}, SetLeverageLimit{{0}, 3},
+                   PlaceOrder{{0}, Side::sell, get_price(0, 10), {9'000}, {7}},
                    PlaceOrder{{0}, Side::buy, get_price(0, -10), {5'000}, {5}, TimeInForce::post_only},
                    PlaceOrder{{0}, Side::buy, get_price(0, -20), {6'000}, {6}, {}, false, kTimeMs + 60'000},
                    PlaceOrder{{1}, Side::buy, get_price(1, -10), {3'000}, {8}}}},

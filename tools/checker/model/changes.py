@@ -1,7 +1,7 @@
 """The operators' changes of the exchange."""
 
 from ..codec import Record
-from .collateral import Collateral
+from .leverage import Leverage
 from .liquidation import Liquidation
 from .state import BUY, SELL, Market, clamp_value
 from .triggers import Triggers
@@ -20,7 +20,7 @@ def list_market_updates(configs: list[Record], update: Record) -> list[tuple[int
     ]
 
 
-class Changes(Collateral, Triggers, Liquidation):
+class Changes(Leverage, Triggers, Liquidation):
     def apply_update(self, update: Record) -> None:
         old_market_count, has_raised_margin = len(self.markets), False
         for config in update["add_markets"]:

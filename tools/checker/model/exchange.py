@@ -72,6 +72,7 @@ class Exchange(Changes):
             "Transfer": self.transfer_collateral,
             "TransferToExistingAccount": self.transfer_to_existing_account,
             "SetTradeKeyLossLimit": self.set_loss_limit,
+            "SetLeverageLimit": self.set_leverage_limit,
             "AddTradeKey": self.add_trade_key,
             "RevokeTradeKey": self.revoke_trade_key,
         }

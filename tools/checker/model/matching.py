@@ -78,8 +78,9 @@ class Matching(Resting, LossBudget):
         account, market, sign, valuator = order.account, order.market, SIGNS[order.side], self.valuator
         size = position.size if (position := account.positions.get(market.index)) else 0
         is_reducing = lots <= -sign * size
-        old_initial, old_maintenance = valuator.get_margins(market.index, size)
-        initial, maintenance = valuator.get_margins(market.index, size + sign * lots)
+        max_leverage = account.leverage_limits.get(market.index, 0)
+        old_initial, old_maintenance = valuator.get_margins(market.index, size, max_leverage)
+        initial, maintenance = valuator.get_margins(market.index, size + sign * lots, max_leverage)
         # The initial margin includes the lag, so such a fill leaves no deficit at the oracle prices.
         if valuator.has_free_equity(account, loss + initial - old_initial + (0 if is_reducing else order_margin)):
             return True

@@ -37,7 +37,13 @@ class Orders(Matching):
         if not order.is_reduce_only:
             rate_ppm = market.config["initial_margin_ppm"] + market.config["taker_fee_ppm"]
             lot_loss = max(0, SIGNS[order.side] * (price - market.mark))
-            order.margin_per_lot = lot_loss + apply_rate(max(price, market.mark), rate_ppm)
+            lot_value = max(price, market.mark)
+            margin = apply_rate(lot_value, rate_ppm)
+            if max_leverage := account.leverage_limits.get(market.index):
+                margin = max(
+                    margin, -(-lot_value // max_leverage) + apply_rate(lot_value, market.config["taker_fee_ppm"])
+                )
+            order.margin_per_lot = lot_loss + margin
         order.closing_lots = min(quantity, account.get_reducible(market, order.side))
         if not can_rest or (order.closing_lots and not order.is_post_only and self.has_maker(order, price)):
             return None if self.can_reserve_margin(order, old) else "insufficient_margin"

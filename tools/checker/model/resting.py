@@ -12,7 +12,7 @@ class Resting(Book):
         account, market = order.account, order.market
         required = account.order_margin + order.get_margin() - (old.get_margin() if old else 0)
         closed_size = -SIGNS[order.side] * account.get_reducible(market, order.side) if uses_position_margin else 0
-        released, _ = self.valuator.get_margins(market.index, closed_size)
+        released, _ = self.valuator.get_margins(market.index, closed_size, account.leverage_limits.get(market.index, 0))
         return not order.get_margin() or (
             required < 2**63 and self.valuator.has_free_equity(account, required - released)
         )

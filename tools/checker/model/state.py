@@ -151,8 +151,9 @@ class Market:
     def get_lot_values(self) -> LotValues:
         initial = apply_rate(self.mark, self.config["initial_margin_ppm"])
         initial += self.mark * min(self.stale_seconds, FULL_MARGIN_STALE_SECONDS) // FULL_MARGIN_STALE_SECONDS
-        initials = initial + self.get_lot_lag(1), initial + self.get_lot_lag(-1)
-        return LotValues(self.mark, self.funding_index, self.get_lot_maintenance(), *initials)
+        long_lag, short_lag = self.get_lot_lag(1), self.get_lot_lag(-1)
+        initials = initial + long_lag, initial + short_lag
+        return LotValues(self.mark, self.funding_index, self.get_lot_maintenance(), *initials, long_lag, short_lag)
 
     def check_restrictions(self, is_reduce_only: int) -> str | None:
         if self.is_delisted or (self.delisting_time_ms and not is_reduce_only):

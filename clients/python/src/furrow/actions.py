@@ -192,6 +192,13 @@ class CancelTriggerOrder:
     client_order_id: U64
 
 
+@dataclass(slots=True)
+class SetLeverageLimit:
+    JSON_TYPE = "set_leverage_limit"
+    market: U16
+    max_leverage: U16
+
+
 Action = (
     PlaceOrder
     | CancelOrder
@@ -215,6 +222,7 @@ Action = (
     | PlaceTriggerOrder
     | PlaceBracketOrder
     | CancelTriggerOrder
+    | SetLeverageLimit
 )
 
 ACTION_CODEC: Codec[Action] = Codec(Action)

@@ -17,7 +17,7 @@ from furrow.events import ActionRejected, Fill, FundingApplied, MarkPriceUpdated
 from furrow.genesis import Genesis, load_genesis
 from furrow.height_search import BlockTimes
 from furrow.history import MarketHistory, iterate_fills
-from furrow.isolated_margin import IsolatedSubaccount
+from furrow.isolated_margin import IsolatedSubaccount, check_no_isolated_position
 from furrow.keys import KEY_BYTES, Key
 from furrow.market_orders import MarketOrderResult, make_market_order, summarize_market_order
 from furrow.monitor import ChainMonitor
@@ -228,6 +228,7 @@ class Client:
             remedy = "the parent's first transfer creates a subaccount" if is_subaccount_key(owner) else remedy
             raise InvalidInputError(f"key {owner.hex()} has no account; {remedy}")
         if (size := sum(position.size for position in account.positions if position.market == index)) == 0:
+            await check_no_isolated_position(self, account, index)
             return None
         mark_price = (await self.fetch_market(index)).mark_price
         order = make_market_order(

@@ -5,6 +5,7 @@ from typing import Any
 # What a trader can do about the rejections whose name does not say it.
 _REJECTION_REMEDIES = {
     "unknown_recipient": "no account has this key; check it, or use TransferAndCreateAccount",
+    "has_open_orders": "cancel the orders in this market before you lower its leverage limit",
     "market_stale": "the market is paused, and takes only passive resting orders. If fetch_market gives the status "
     "mark_lagging or disputed, retry in a second; if stale, a majority of the oracles must publish a price",
 }

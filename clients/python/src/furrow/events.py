@@ -155,6 +155,7 @@ RejectReason = Literal[
     "is_trigger_order",
     "market_halted",
     "market_delisted",
+    "has_open_orders",
     "unknown",
 ]
 
@@ -422,6 +423,15 @@ class DepositApproved:
 
 
 @dataclass(slots=True)
+class LeverageLimitSet:
+    JSON_TYPE = "leverage_limit_set"
+    account: AccountStamp
+    action_index: U16
+    market: U16
+    max_leverage: U16
+
+
+@dataclass(slots=True)
 class UnknownEvent:
     """An alternative from a later release. `accounts` are the fields with which `encoded_fields` starts."""
 
@@ -465,6 +475,7 @@ Event = (
     | TriggerOrderCancelled
     | TriggerOrderFired
     | DepositApproved
+    | LeverageLimitSet
     | UnknownEvent
 )
 

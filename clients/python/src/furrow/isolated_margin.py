@@ -10,10 +10,19 @@ from furrow.actions import Transfer
 from furrow.errors import FurrowError, InvalidInputError
 from furrow.keys import Key
 from furrow.market_orders import MarketOrderResult
+from furrow.query_results import Account
 from furrow.subaccounts import FIRST_ISOLATED_SUBACCOUNT, derive_subaccount_key
 
 if TYPE_CHECKING:
     from furrow.client import Client
+
+
+async def check_no_isolated_position(client: "Client", parent: Account, market: int) -> None:
+    """A close that finds no position must not succeed while the caller may have meant the isolated one."""
+    if (index := FIRST_ISOLATED_SUBACCOUNT + market) in parent.subaccounts:
+        subaccount = await client.fetch_account(derive_subaccount_key(parent.owner, index))
+        if subaccount and subaccount.positions:
+            raise InvalidInputError(f"the only position in market {market} is isolated; use close_isolated_position")
 
 
 class IsolatedSubaccount:

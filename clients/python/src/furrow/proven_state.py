@@ -10,7 +10,7 @@ from furrow.events import MarketStreamKind, TriggerOrderInfo
 from furrow.frames import BookLevel
 from furrow.genesis import Genesis
 from furrow.proof_records import ExecutionHeader
-from furrow.query_results import Account, BookSnapshot, MarketState, OpenOrders, Order, StateRecord
+from furrow.query_results import Account, BookSnapshot, LeverageLimit, MarketState, OpenOrders, Order, StateRecord
 from furrow.state_pages import Pages
 from furrow.subaccounts import MAX_SUBACCOUNT_COUNT, get_subaccount_index, is_subaccount_key
 from furrow.valuation import MarketValuation, saturate_amount
@@ -86,10 +86,11 @@ class ProvenState:
         record = tables.ACCOUNTS.read_record(self._pages, account_id)
         portfolio = tables.PORTFOLIOS.read_record(self._pages, record.portfolio) if record.portfolio else None
         positions = self._list_positions(account_id, portfolio.position_count if portfolio else 0)
+        limits = self._read_leverage_limits(account_id, record.leverage_limit_count)
         equity, initial_margin, maintenance_margin = record.collateral, 0, 0
         for position, market in positions:
             equity += market.compute_unrealized_profit(position) - market.compute_unsettled_funding(position)
-            initial_margin += market.compute_initial_margin(position.size)
+            initial_margin += market.compute_initial_margin(position.size, limits.get(position.market_index))
             maintenance_margin += market.compute_maintenance_margin(position.size)
         remaining, capacity, refill = valuation.compute_allowance(self._genesis, record, equity, self.globals.time_ms)
         account = Account(
@@ -120,6 +121,7 @@ class ProvenState:
             trade_key_loss_budget=valuation.compute_loss_budget(record, equity, self.globals.time_ms),
             trigger_orders=self._list_trigger_orders(account_id, record.trigger_order_count),
             subaccounts=[] if is_subaccount_key(key) else self._list_subaccounts(account_id + 1),
+            leverage_limits=[LeverageLimit(*entry) for entry in sorted(limits.items())],
         )
         return self._label_result(account)
 
@@ -184,6 +186,16 @@ class ProvenState:
         records = tables.TRADE_KEYS.list_account_records(self._pages, account_id)
         keys = sorted(record.key for record in records if record.is_active)
         return _check_count("trade keys", keys, expected_count)
+
+    def _read_leverage_limits(self, account_id: int, expected_count: int) -> dict[int, int]:
+        limits = [
+            entry
+            for entry in tables.LEVERAGE_LIMITS.list_account_records(self._pages, account_id)
+            if entry.max_leverage
+        ]
+        return {
+            entry.market_index: entry.max_leverage for entry in _check_count("leverage limits", limits, expected_count)
+        }
 
     def _list_subaccounts(self, parent_slot: int) -> list[int]:
         indexes: list[int] = []

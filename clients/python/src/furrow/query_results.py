@@ -35,6 +35,12 @@ class Position:
 
 
 @dataclass(slots=True)
+class LeverageLimit:
+    market: U16
+    max_leverage: U16
+
+
+@dataclass(slots=True)
 class Account(StateRecord):
     height: U64
     id: U32
@@ -58,6 +64,7 @@ class Account(StateRecord):
     trade_key_loss_budget: I64
     trigger_orders: list[TriggerOrderInfo]
     subaccounts: list[U16]
+    leverage_limits: list[LeverageLimit]
 
 
 @dataclass(slots=True)

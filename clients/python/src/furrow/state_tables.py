@@ -221,6 +221,7 @@ class Account:
     trade_key_loss: int
     trade_key_loss_time_ms: int
     trigger_order_count: int
+    leverage_limit_count: int
 
 
 ACCOUNTS = Table(
@@ -238,12 +239,13 @@ ACCOUNTS = Table(
         "allowance_period": (48, "u32"),
         "allowance_points": (52, "i32"),
         "portfolio": (56, "u32"),
-        "has_position": (60, "u16"),
+        "has_position": (60, "u8"),
         "trade_key_count": (64, "u32"),
         "trade_key_loss_limit_ppm": (68, "u32"),
         "trade_key_loss": (72, "i64"),
         "trade_key_loss_time_ms": (80, "u64"),
         "trigger_order_count": (88, "u32"),
+        "leverage_limit_count": (92, "u32"),
     },
 )
 
@@ -388,5 +390,25 @@ TRIGGER_ORDERS = Table(
         "is_take_profit": (57, "u8"),
         "is_reduce_only": (58, "u8"),
         "is_exit": (59, "u8"),
+    },
+)
+
+
+@dataclass(slots=True)
+class LeverageLimit:
+    account: int
+    market_index: int
+    max_leverage: int
+
+
+LEVERAGE_LIMITS = Table(
+    LeverageLimit,
+    first_page=127926272,
+    capacity=25000001,
+    record_size=16,
+    fields={
+        "account": (0, "u32"),
+        "market_index": (4, "u16"),
+        "max_leverage": (6, "u16"),
     },
 )

@@ -72,12 +72,14 @@ class MarketValuation:
     def compute_unsettled_funding(self, position: tables.Position) -> int:
         return _apply_rate(position.size, self.record.funding_index - position.funding_index)
 
-    def compute_initial_margin(self, size: int) -> int:
+    def compute_initial_margin(self, size: int, max_leverage: int | None) -> int:
         price, distance = self.record.mark_price, self.record.oracle_price - self.record.mark_price
         stale_margin = price * min(self.record.stale_seconds, STALE_RAMP_S) // STALE_RAMP_S
         lag = max(0, -distance if size > 0 else distance)
-        lot_margin = _apply_rate(price, self.config.initial_margin_ppm) + stale_margin + lag
-        return max(abs(size) * lot_margin, 2 * self._min_margin)
+        lot_margin = _apply_rate(price, self.config.initial_margin_ppm) + stale_margin
+        if max_leverage:
+            lot_margin = max(lot_margin, -(-price // max_leverage))
+        return max(abs(size) * (lot_margin + lag), 2 * self._min_margin)
 
     def compute_maintenance_margin(self, size: int, price: int | None = None) -> int:
         lot_margin = _apply_rate(price or self.record.mark_price, self.config.maintenance_margin_ppm)

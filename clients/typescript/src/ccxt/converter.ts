@@ -178,7 +178,8 @@ export class Converter {
   }
 
   convertPosition(position: Position, account: Account): ccxt.Position {
-    const { price, quantity, config } = this.client.getMarket(position.market);
+    const market = this.client.getMarket(position.market);
+    const { price, quantity, config } = market;
     const value = position.entryNotional + position.unrealizedProfit;
     return {
       ...this.convertTime(account.timeMs),
@@ -190,7 +191,7 @@ export class Converter {
       markPrice: convertUnits(price, value / position.size),
       liquidationPrice: convertUnits(price, position.liquidationPrice),
       unrealizedPnl: this.convertAmount(position.unrealizedProfit),
-      initialMarginPercentage: config.initialMarginPpm / PARTS_PER_MILLION,
+      initialMarginPercentage: market.computeInitialMarginRate(account.leverageLimits),
       maintenanceMarginPercentage: config.maintenanceMarginPpm / PARTS_PER_MILLION,
       info: makeInfo(position),
     };

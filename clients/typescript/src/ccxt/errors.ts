@@ -23,6 +23,7 @@ const ERROR_CLASSES: Partial<Record<RejectReason | ErrorCode, ErrorClass>> = {
   unauthorized: ccxt.PermissionDenied,
   unknown_account: ccxt.AuthenticationError,
   invalid_destination: ccxt.InvalidAddress,
+  has_open_orders: ccxt.OperationRejected,
   withdrawals_suspended: ccxt.OperationRejected,
 };
 

@@ -18,7 +18,7 @@ const CAPABILITIES =
   createOrderWithTakeProfitAndStopLoss createPostOnlyOrder createReduceOnlyOrder createStopLossOrder createTakeProfitOrder
   createTriggerOrder editOrder fetchBalance fetchClosedOrders fetchFundingHistory fetchFundingRate fetchLedger fetchMarkets
   fetchMyTrades fetchOHLCV fetchOpenOrders fetchOrder fetchOrderBook fetchOrders fetchPositions fetchTicker fetchTickers
-  fetchTrades withdraw`.split(/\s+/);
+  fetchTrades setLeverage withdraw`.split(/\s+/);
 
 /** Returns the order that a request of one action has placed, replaced or cancelled. */
 function convertResult({ converter }: Context, result: Result, fields: Partial<ccxt.Order> = {}): ccxt.Order {
@@ -164,6 +164,20 @@ export class furrow extends ExchangeQueries {
     return this.createOrder(symbol, "market", closingSide, position.contracts, undefined, {
       ...params,
       reduceOnly: true,
+    });
+  }
+
+  /** Sets the account's limit, which cannot exceed the market's own. A trade key can only lower it. */
+  override setLeverage(leverage: ccxt.Int, symbol?: ccxt.Str, params: object = {}): Promise<object> {
+    return this.runCall(async ({ client }) => {
+      rejectParameters(params);
+      if (symbol === undefined) throw new ccxt.ArgumentsRequired("furrow: setLeverage needs a symbol");
+      const market = this.getMarket(client, symbol);
+      const maximum = this.market(symbol).limits.leverage?.max ?? 1;
+      if (!leverage || !Number.isInteger(leverage) || leverage < 1 || leverage > maximum)
+        throw new ccxt.BadRequest(`furrow: leverage must be an integer from 1 to ${maximum}, got ${leverage}`);
+      const action = { type: "set_leverage_limit", market: market.index, maxLeverage: leverage } as const;
+      return makeInfo(checkResult(await client.executeActions(action)).events);
     });
   }
 

@@ -162,6 +162,12 @@ export interface CancelTriggerOrder {
   clientOrderId: bigint;
 }
 
+export interface SetLeverageLimit {
+  type: "set_leverage_limit";
+  market: number;
+  maxLeverage: number;
+}
+
 export type Action =
   | PlaceOrder
   | CancelOrder
@@ -184,7 +190,8 @@ export type Action =
   | WithdrawTo
   | PlaceTriggerOrder
   | PlaceBracketOrder
-  | CancelTriggerOrder;
+  | CancelTriggerOrder
+  | SetLeverageLimit;
 
 export interface RequestBody {
   signer: Uint8Array;
@@ -342,6 +349,7 @@ export type RejectReason =
   | "is_trigger_order"
   | "market_halted"
   | "market_delisted"
+  | "has_open_orders"
   | "unknown";
 
 export interface ActionRejected {
@@ -573,6 +581,14 @@ export interface DepositApproved {
   approvalCount: number;
 }
 
+export interface LeverageLimitSet {
+  type: "leverage_limit_set";
+  account: AccountStamp;
+  actionIndex: number;
+  market: number;
+  maxLeverage: number;
+}
+
 /** An alternative from a later release. `encodedFields` starts with `accounts`. */
 export interface UnknownEvent {
   type: "unknown";
@@ -614,6 +630,7 @@ export type Event =
   | TriggerOrderCancelled
   | TriggerOrderFired
   | DepositApproved
+  | LeverageLimitSet
   | UnknownEvent;
 
 export interface ResultPages {
@@ -1079,6 +1096,7 @@ export interface NamedTypes {
   ExitOrder: ExitOrder;
   PlaceBracketOrder: PlaceBracketOrder;
   CancelTriggerOrder: CancelTriggerOrder;
+  SetLeverageLimit: SetLeverageLimit;
   Action: Action;
   RequestBody: RequestBody;
   SignedRequest: SignedRequest;
@@ -1123,6 +1141,7 @@ export interface NamedTypes {
   TriggerOrderCancelled: TriggerOrderCancelled;
   TriggerOrderFired: TriggerOrderFired;
   DepositApproved: DepositApproved;
+  LeverageLimitSet: LeverageLimitSet;
   Event: Event;
   ResultPages: ResultPages;
   ExecutionHeader: ExecutionHeader;
@@ -1287,6 +1306,7 @@ export const TYPE_LAYOUTS: Record<string, TypeLayout> = {
     tag: "place_bracket_order",
   },
   CancelTriggerOrder: { kind: "record", fields: { clientOrderId: "u64" }, tag: "cancel_trigger_order" },
+  SetLeverageLimit: { kind: "record", fields: { market: "u16", maxLeverage: "u16" }, tag: "set_leverage_limit" },
   Action: {
     kind: "variant",
     alternatives: {
@@ -1312,6 +1332,7 @@ export const TYPE_LAYOUTS: Record<string, TypeLayout> = {
       place_trigger_order: "PlaceTriggerOrder",
       place_bracket_order: "PlaceBracketOrder",
       cancel_trigger_order: "CancelTriggerOrder",
+      set_leverage_limit: "SetLeverageLimit",
     },
   },
   RequestBody: {
@@ -1468,6 +1489,7 @@ export const TYPE_LAYOUTS: Record<string, TypeLayout> = {
       "is_trigger_order",
       "market_halted",
       "market_delisted",
+      "has_open_orders",
     ],
     isExtensible: true,
   },
@@ -1644,6 +1666,11 @@ export const TYPE_LAYOUTS: Record<string, TypeLayout> = {
     fields: { actionIndex: "u16", depositId: "u64", approvalCount: "u8" },
     tag: "deposit_approved",
   },
+  LeverageLimitSet: {
+    kind: "record",
+    fields: { account: "AccountStamp", actionIndex: "u16", market: "u16", maxLeverage: "u16" },
+    tag: "leverage_limit_set",
+  },
   Event: {
     kind: "variant",
     alternatives: {
@@ -1679,6 +1706,7 @@ export const TYPE_LAYOUTS: Record<string, TypeLayout> = {
       trigger_order_cancelled: "TriggerOrderCancelled",
       trigger_order_fired: "TriggerOrderFired",
       deposit_approved: "DepositApproved",
+      leverage_limit_set: "LeverageLimitSet",
     },
     firstDelimitedIndex: 22,
   },
@@ -2044,6 +2072,7 @@ export interface AccountRow {
   tradeKeyLoss: bigint;
   tradeKeyLossTimeMs: bigint;
   triggerOrderCount: number;
+  leverageLimitCount: number;
 }
 
 export interface PortfolioRow {
@@ -2098,6 +2127,12 @@ export interface TriggerOrderRow {
   isExit: number;
 }
 
+export interface LeverageLimitRow {
+  account: number;
+  marketIndex: number;
+  maxLeverage: number;
+}
+
 export interface TableRows {
   version: StateVersionRow;
   globals: GlobalsRow;
@@ -2114,6 +2149,7 @@ export interface TableRows {
   positions: PositionRow;
   orders: OrderRow;
   trigger_orders: TriggerOrderRow;
+  leverage_limits: LeverageLimitRow;
 }
 
 export const TABLE_LAYOUTS: Record<keyof TableRows, TableLayout> = {
@@ -2195,12 +2231,13 @@ export const TABLE_LAYOUTS: Record<keyof TableRows, TableLayout> = {
       allowancePeriod: [48, "u32"],
       allowancePoints: [52, "i32"],
       portfolio: [56, "u32"],
-      hasPosition: [60, "u16"],
+      hasPosition: [60, "u8"],
       tradeKeyCount: [64, "u32"],
       tradeKeyLossLimitPpm: [68, "u32"],
       tradeKeyLoss: [72, "i64"],
       tradeKeyLossTimeMs: [80, "u64"],
       triggerOrderCount: [88, "u32"],
+      leverageLimitCount: [92, "u32"],
     },
   },
   portfolios: {
@@ -2270,5 +2307,11 @@ export const TABLE_LAYOUTS: Record<keyof TableRows, TableLayout> = {
       isReduceOnly: [58, "u8"],
       isExit: [59, "u8"],
     },
+  },
+  leverage_limits: {
+    firstPage: 127926272,
+    capacity: 25000001,
+    recordSize: 16,
+    fields: { account: [0, "u32"], marketIndex: [4, "u16"], maxLeverage: [6, "u16"] },
   },
 };

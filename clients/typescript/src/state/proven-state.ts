@@ -15,14 +15,14 @@ import type {
 import { ProofError } from "../errors.js";
 import { getSubaccountIndex, isSubaccountKey, MAX_SUBACCOUNT_COUNT } from "../subaccounts.js";
 import { StatePages } from "./pages.js";
-import type { Account, Book, MarketState, OpenOrders, Order } from "./results.js";
+import type { Account, Book, LeverageLimit, MarketState, OpenOrders, Order } from "./results.js";
 import { computeAllowance, computeLossBudget, computeWithdrawableAmount, MarketValuation } from "./valuation.js";
 
 /** The tables and the valuation are those of this version. */
 const RULES_VERSION = 5n;
 const PROVEN_BOOK_DEPTH = 24;
 
-type AccountTable = "positions" | "orders" | "trade_keys" | "trigger_orders";
+type AccountTable = "positions" | "orders" | "trade_keys" | "trigger_orders" | "leverage_limits";
 
 /** Evaluates queries on proven pages (docs/state-proofs.md). A method throws ProofError if it needs an absent page. */
 export class ProvenState {
@@ -82,7 +82,10 @@ export class ProvenState {
     if (id === null) return null;
     const row = this.pages.readRow("accounts", id);
     const portfolio = row.portfolio === 0 ? null : this.pages.readRow("portfolios", row.portfolio);
-    const valuation = this.valuePositions(id, portfolio?.positionCount ?? 0, row.collateral);
+    const leverageLimits = this.listAccountRows("leverage_limits", id, row.leverageLimitCount)
+      .map(({ marketIndex, maxLeverage }) => ({ market: marketIndex, maxLeverage }))
+      .sort((first, second) => first.market - second.market);
+    const valuation = this.valuePositions(id, portfolio?.positionCount ?? 0, row.collateral, leverageLimits);
     const tradeKeys = this.listAccountRows("trade_keys", id, row.tradeKeyCount).map(({ key }) => key);
     const triggerRows = this.listAccountRows("trigger_orders", id, row.triggerOrderCount);
     triggerRows.sort((first, second) => Number(first.clientOrderId - second.clientOrderId));
@@ -103,6 +106,7 @@ export class ProvenState {
       tradeKeyLossBudget: computeLossBudget(row, valuation.equity, this.globals.timeMs),
       triggerOrders: triggerRows.map(convertTriggerOrderRow),
       subaccounts: isSubaccountKey(owner) ? [] : this.listSubaccounts(id + 1),
+      leverageLimits,
       ...computeAllowance(this.genesis, row, valuation.equity, this.globals.timeMs),
     };
   }
@@ -169,15 +173,17 @@ export class ProvenState {
     accountId: number,
     positionCount: number,
     collateral: bigint,
+    leverageLimits: LeverageLimit[],
   ): Pick<Account, "equity" | "initialMargin" | "maintenanceMargin" | "positions"> {
     const rows = this.listAccountRows("positions", accountId, positionCount);
     const totals = { equity: collateral, initialMargin: 0n, maintenanceMargin: 0n };
+    const maxLeverages = new Map(leverageLimits.map(({ market, maxLeverage }) => [market, maxLeverage]));
     const entries = [];
     for (const row of rows.sort((first, second) => first.marketIndex - second.marketIndex)) {
       const market = this.readValuation(row.marketIndex);
       const position = market.valuePosition(row);
       totals.equity += position.unrealizedProfit - position.unsettledFunding;
-      totals.initialMargin += market.computeInitialMargin(row.size);
+      totals.initialMargin += market.computeInitialMargin(row.size, maxLeverages.get(row.marketIndex));
       totals.maintenanceMargin += market.computeMaintenanceMargin(row.size);
       entries.push({ market, position });
     }
@@ -201,6 +207,7 @@ export class ProvenState {
 
 function isRowUsed(row: TableRows[AccountTable]): boolean {
   if ("size" in row) return row.size !== 0n;
+  if ("maxLeverage" in row) return row.maxLeverage !== 0;
   if ("triggerPrice" in row) return row.triggerPrice !== 0;
   return ("price" in row ? row.price : row.isActive) !== 0;
 }

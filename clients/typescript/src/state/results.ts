@@ -20,6 +20,11 @@ export interface Allowance {
   allowancePerMinute: number;
 }
 
+export interface LeverageLimit {
+  market: number;
+  maxLeverage: number;
+}
+
 export interface Account extends BlockStamp, Allowance {
   id: number;
   owner: Uint8Array;
@@ -40,6 +45,8 @@ export interface Account extends BlockStamp, Allowance {
   triggerOrders: TriggerOrderInfo[];
   /** Their indexes, ascending. */
   subaccounts: number[];
+  /** By market. */
+  leverageLimits: LeverageLimit[];
 }
 
 export interface Order {

@@ -64,11 +64,12 @@ export class MarketValuation {
     return { market: marketIndex, size, entryNotional, unrealizedProfit, unsettledFunding };
   }
 
-  computeInitialMargin(size: bigint): bigint {
+  computeInitialMargin(size: bigint, maxLeverage: number | undefined): bigint {
     const { markPrice, oraclePrice, staleSeconds } = this.row;
     const staleMargin = (BigInt(markPrice) * getMin(BigInt(staleSeconds), STALE_RAMP_S)) / STALE_RAMP_S;
     const lag = BigInt(Math.max(0, size > 0n ? markPrice - oraclePrice : oraclePrice - markPrice));
-    const lotMargin = applyRate(markPrice, this.config.initialMarginPpm) + staleMargin + lag;
+    const ownMargin = maxLeverage ? BigInt(Math.ceil(markPrice / maxLeverage)) : 0n;
+    const lotMargin = getMax(applyRate(markPrice, this.config.initialMarginPpm) + staleMargin, ownMargin) + lag;
     return getMax(getMagnitude(size) * lotMargin, 2n * this.minMargin);
   }
 

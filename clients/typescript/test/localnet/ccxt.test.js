@@ -193,3 +193,18 @@ test("parameters apply to exits and filter lists", async (context) => {
     [],
   );
 });
+
+test("setLeverage raises the margin of a position", async (context) => {
+  const [exchange, maker, symbol] = [
+    await openFundedExchange(context),
+    await openFundedExchange(context),
+    "M4/USD:USD",
+  ];
+  await assert.rejects(exchange.setLeverage(11, symbol), ccxt.BadRequest);
+  await exchange.setLeverage(4, symbol);
+  await maker.createLimitSellOrder(symbol, 1, 1000);
+  await exchange.createMarketBuyOrder(symbol, 1);
+  assert.equal((await exchange.fetchPositions([symbol]))[0].initialMarginPercentage, 0.25);
+  const { initialMargin, leverageLimits } = (await exchange.fetchBalance()).info;
+  assert.deepEqual([String(initialMargin), leverageLimits], ["250000000", [{ market: 4, maxLeverage: 4 }]]);
+});

@@ -40,6 +40,8 @@ test("an isolated position takes its margin, and returns what is left of it", as
     deriveSubaccountKey(trader.owner, FIRST_ISOLATED_SUBACCOUNT + market.index),
   );
   assert.deepEqual([account.positions[0].size, account.triggerOrders.length], [10_000n, 1]);
+  await assert.rejects(trader.closePosition(market), /closeIsolatedPosition/);
+  await assert.rejects(trader.openIsolatedPosition(market, "buy", "1", { margin: "1", exits: exits[0] }), /exits/);
   assert.equal((await trader.closeIsolatedPosition(market)).filledQuantity, 10_000n);
   assert.equal((await trader.fetchAccount()).collateral, collateral - 1_000_000n - 2_800_000n);
   assert.equal(await trader.closeIsolatedPosition(market), null);
