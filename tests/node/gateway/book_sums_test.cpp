@@ -18,7 +18,8 @@ class BookSumsTest : public testing::Test {
     StreamContents contents;
     for (std::uint32_t price = 1; price <= kLevelCount; ++price)
       contents[kBook].book_changes.push_back({exchange::Side::buy, {price}, 1});
-    log.add_block({{{Height{log.get_end_sequence() + 1}}, {}, std::make_shared<BlockResults>(ResultPages{})}, contents}, 0);
+    log.add_block({{{Height{log.get_end_sequence() + 1}}, {}, std::make_shared<BlockResults>(ResultPages{})}, contents},
+                  0);
   }
 
   void send_sum(std::uint64_t& sequence) {
