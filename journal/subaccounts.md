@@ -41,4 +41,17 @@ The first clients let a close without `--isolated` succeed with "no position" wh
 | One limit for all markets? | No. | Each change would revalue up to 4,096 positions for one action of allowance. |
 
 A cached valuation assumes that a lot's value minus its margin moves by at most the market's drift. At 1x the margin of a short position grows as fast as its loss, so such a position counts twice in the exposure.
-`SmallPriceMovesAreNotHiddenByTheCachedValuation` allows too large a withdrawal without that.
+`SmallPriceMovesAreNotHiddenByTheCachedValuation` allows too large a withdrawal without that. Its first two versions passed without it: one compared only the reasons of the rejections, and one moved the price
+in a single step, which the drift counts twice, for the oracle price and for the mark price.
+
+## Measurements
+
+`exchange_benchmark --benchmark_filter=execute_flow/actions:5000`, with both features reverted and with them but unused, side by side on two cores that were swapped after each run. The machine was shared, at a load average of about 50 on 32 cores.
+Neither hardware counters nor callgrind, which cannot reserve the store's address space, were available.
+
+| CPU time per action, ns | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Without | 1,278 | 1,338 | 1,344 | 1,372 | 1,262 | 1,526 |
+| With | 1,293 | 1,349 | 1,299 | 1,628 | 1,249 | 1,499 |
+
+The median ratio is 1.00; five are within 3.3%, and one is 1.19. An order and each party of a fill test one flag in a cache line that they read anyway.
