@@ -28,8 +28,6 @@ PageLog::PageLog()
       links_{std::size_t{kHashedPageCount} * sizeof(Link)},
       entries_{kPositionCount * sizeof(Entry)},
       images_{kPositionCount * kCacheLineSize} {
-  entries_.enable_huge_pages(kHugePageSize);
-  images_.enable_huge_pages(kHugePageSize);
   get_entries()[0].saved_lines = kAllLines;
 }
 
@@ -59,7 +57,10 @@ std::uint32_t PageLog::allocate_block() {
   const std::lock_guard lock{mutex_};
   if (free_block_positions_.empty()) {
     FURROW_ASSERT(block_count_ + 1 < kPositionCount / kEntriesPerBlock, "all {} undo blocks are in use", block_count_);
-    return block_count_++ * kEntriesPerBlock;
+    const std::size_t entry_count = std::size_t{++block_count_} * kEntriesPerBlock;
+    entries_.allocate_ahead(entry_count * sizeof(Entry), worker_);
+    images_.allocate_ahead(entry_count * kCacheLineSize, worker_);
+    return entry_count - kEntriesPerBlock;
   }
   const std::uint32_t position = free_block_positions_.back();
   free_block_positions_.pop_back();

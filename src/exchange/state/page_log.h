@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "state/background_worker.h"
+#include "state/log_memory.h"
 #include "state/page.h"
 #include "state/virtual_memory.h"
 
@@ -96,8 +97,8 @@ class PageLog {
 
   VirtualMemory pages_;
   VirtualMemory links_;
-  VirtualMemory entries_;
-  VirtualMemory images_;
+  LogMemory entries_;
+  LogMemory images_;
   std::atomic<std::uint64_t> epoch_ = 0;
 
   alignas(kCacheLineSize) mutable std::mutex mutex_;  // Guards the members below, and is held briefly.
