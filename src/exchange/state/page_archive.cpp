@@ -41,20 +41,23 @@ void PageArchive::read_page(PageIndex page, LayerNumber layer, PageSpan output) 
 
 bool PageArchive::try_add_layer(LayerNumber layer) {
   const std::unique_lock lock{mutex_, std::try_to_lock};
-  if (lock) layers_.push_back(std::make_unique<Layer>(layer));
-  return lock.owns_lock();
+  if (!lock) return false;
+  layers_.push_back(spare_layer_ ? std::move(spare_layer_) : std::make_unique<Layer>());
+  layers_.back()->number = layer;
+  return true;
 }
 
 bool PageArchive::try_remove_layer(LayerNumber layer) {
   std::unique_lock lock{mutex_, std::try_to_lock};
   if (!lock) return false;
   const auto found = std::ranges::find(layers_, layer, &Layer::number);
-  const std::unique_ptr<Layer> removed = std::move(*found);
+  std::unique_ptr<Layer> removed = std::move(*found);
   Layer* const older = found == layers_.begin() ? nullptr : std::prev(found)->get();
   layers_.erase(found);
   if (older == nullptr) lock.unlock();
   for (const PageIndex page : removed->pages) {
     const PageHandle handle = removed->get_handle(page).load(std::memory_order_relaxed);
+    removed->get_handle(page).store(kZeroPageHandle, std::memory_order_relaxed);
     if (older != nullptr && older->get_handle(page).load(std::memory_order_relaxed) == kZeroPageHandle) {
       older->get_handle(page).store(handle, std::memory_order_relaxed);
       older->pages.push_back(page);
@@ -62,6 +65,8 @@ bool PageArchive::try_remove_layer(LayerNumber layer) {
       allocator_.release_handle(handle);
     }
   }
+  removed->pages.clear();
+  spare_layer_ = std::move(removed);
   return true;
 }
 

@@ -33,12 +33,11 @@ class PageArchive {
   static constexpr PageHandle kEmptyVersion = UINT32_MAX;
 
   struct Layer {
-    explicit Layer(LayerNumber layer_number) : number{layer_number} {}
     [[nodiscard]] std::atomic_ref<PageHandle> get_handle(PageIndex page) const {
       return std::atomic_ref{handles.get_array<PageHandle>()[page]};
     }
 
-    LayerNumber number;
+    LayerNumber number = 0;
     VirtualMemory handles{std::size_t{kHashedPageCount} * sizeof(PageHandle)};  // By page.
     std::vector<PageIndex> pages;                                               // Those with a handle.
   };
@@ -53,6 +52,7 @@ class PageArchive {
   HandleAllocator allocator_;
   mutable std::shared_mutex mutex_;             // Guards the changes of layers_, but not of its elements.
   std::vector<std::unique_ptr<Layer>> layers_;  // Oldest first.
+  std::unique_ptr<Layer> spare_layer_;          // It has no handles. Reusing it avoids the page faults of a new array.
 };
 
 }  // namespace furrow::state

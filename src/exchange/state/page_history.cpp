@@ -44,6 +44,7 @@ PageHistory::Layer* PageHistory::find_releasable_layer() {
 }
 
 void PageHistory::collect_garbage() {
+  was_collected_ = true;
   const std::unique_lock collection_lock{collection_mutex_, std::try_to_lock};
   if (!collection_lock) return;
   PageArchive& archive = pages_->archive;

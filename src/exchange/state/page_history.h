@@ -39,6 +39,8 @@ class PageHistory {
   [[nodiscard]] PageLog& get_log() const { return pages_->log; }
   // Returns at once if another thread is running it.
   void collect_garbage();
+  // Returns whether collect_garbage() has been called since the last call of this method.
+  [[nodiscard]] bool take_collection_flag() { return was_collected_.exchange(false); }
   [[nodiscard]] std::size_t get_used_bytes() const;
 
   // The store's thread.
@@ -66,6 +68,7 @@ class PageHistory {
   std::deque<Layer> shadow_layers_;  // Oldest first.
   std::atomic<std::size_t> written_page_count_ = 0;
   std::atomic<std::size_t> archived_page_count_ = 0;
+  std::atomic<bool> was_collected_ = false;
 
   std::mutex queue_mutex_;             // Guards the next member, and is held briefly.
   std::deque<Layer> promoted_layers_;  // Oldest first.

@@ -95,8 +95,10 @@ void PageLog::allocate_ahead(PageIndex page) {
   // A table's links get huge pages once it has this many pages.
   constexpr PageIndex kLinkGrowthPageCount = 4 * kPagesPerHugePage;
   const std::size_t offset = page / kPagesPerHugePage * kHugePageSize;
-  if (page + kPagesPerHugePage < kHashedPageCount && enable_huge_page(page + kPagesPerHugePage))
+  if (page + kPagesPerHugePage < kHashedPageCount && enable_huge_page(page + kPagesPerHugePage)) {
     pages_.populate_pages(offset + kHugePageSize);
+    populate_links(((page / kPagesPerHugePage) + 1) * kPagesPerHugePage, kPagesPerHugePage);
+  }
   if (enable_huge_page(page)) pages_.collapse_huge_page(offset);
   if (page >= kLinkGrowthPageCount &&
       std::atomic_ref{get_links()[page - kLinkGrowthPageCount]}.load(std::memory_order_relaxed) != 0 &&
