@@ -156,6 +156,18 @@ TEST_F(CheckSharingTest, ClaimsWhatThisValidatorFoundValidToThosePeersThatAsk) {
   EXPECT_EQ(claims[0].message.digests, std::vector{digest});
 }
 
+TEST_F(CheckSharingTest, ClaimWaitsForABatchLessWhileRoundsAreShort) {
+  receive_message(3, ClaimRequest{});
+  for (const auto& [round_time, wait] : {std::pair{6ms, 13ms}, {60ms, 30ms}, {400ms, 50ms}}) {
+    driver.deliver_message(ProposalScheduled{.leader = 1, .round_time = round_time});
+    driver.deliver_message(BatchesChecked{{make_batch(1).get_digest()}, 1});
+    driver.advance_time(wait - 1ms);
+    EXPECT_TRUE(take_sent<ValidityClaim>().empty());
+    driver.advance_time(1ms);
+    EXPECT_EQ(take_sent<ValidityClaim>().size(), 1U);
+  }
+}
+
 TEST_F(CheckSharingTest, ClaimTravelsWithAnOwnBatch) {
   for (const PeerIndex peer : {1, 2, 3}) receive_message(peer, ClaimRequest{});
   const Hash digest = make_batch(1).get_digest();

@@ -167,8 +167,11 @@ ValidityClaim CheckSharer::take_broadcast_claim(MonotonicTime now) {
 }
 
 void CheckSharer::send_claims(NextDeadline& deadline) {
-  // A claim of its own is a message to every peer, so digests first wait for a batch to travel with.
-  if (unsent_claim_.digests.empty() || !deadline.poll_timer(oldest_unsent_time_ + view_.get_broadcast_spacing()))
+  if (unsent_claim_.digests.empty()) return;
+  // A claim of its own is a message to every peer, so digests first wait for a batch to travel with, at least as long
+  // as busy authors take between batches. Votes wait for the claims, so a wait of a whole round would lengthen rounds.
+  const Duration spacing = view_.get_broadcast_spacing();
+  if (!deadline.poll_timer(oldest_unsent_time_ + std::clamp(view_.rounds.get_round_time() / 2, spacing / 4, spacing)))
     return;
   std::vector<PeerIndex> peers;
   peers.reserve(claim_requests_.size());
