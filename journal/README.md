@@ -25,6 +25,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [epochs](epochs.md) | A closing block ends an epoch, and its descendants certify it. | Current |
 | [two-deadlines](two-deadlines.md) | Judging a leader by its delivery, and waiting for slow voters. | Current |
 | [wide-area-rounds](wide-area-rounds.md) | On a wide-area network votes go to all and leaders propose early; longer terms gain nothing. | Current |
+| [paced-proposals](paced-proposals.md) | Real TCP matches the simulator; early proposals leave just in time; what 300 and 1,000 validators need. | Current |
 
 ## Mempool
 

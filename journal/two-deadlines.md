@@ -88,3 +88,19 @@ that the previous term's blocks took to transfer and execute, because a needed v
 
 After more than f + 2 expired terms without a commit, each further one enlarges the reserve. A loss of quorum cannot cause that, because terms
 then do not end. The growth lasts until a term completes without needing it.
+
+## The failing seeds
+
+**`slow_quorum`.** Each request stands for 100 there, but two limits in bytes counted it once. No signature was checked before its block arrived, and the first block after a view change held the whole backlog.
+Weighting both is a correction of the model, not a gain: of 18 seeds 15 passed before, 15 with the check jobs weighted, and 17 with both. Seed 17 had five silent leaders in a row and took 6.2 s.
+All 18 pass since the next change, which also moved the seeds; the slowest order takes 4.9 s. Letting a lone slow validator skip all signature checks changed nothing, because none shared checks in time, and was dropped.
+
+**A paused voter** suspected the leader as it woke, before it had handled the proposal. The height then spent the reserve, and one lost packet at the next demoted an honest leader.
+A wakeup that is over 50 ms late now counts twice as a local wait.
+
+**`slow_machines`.** Five of 100 seeds refuse up to 6 of 1,200 orders, each during a gap of over 1 s. The promise to refuse orders 1.1 s after a quorum loss requires that, so it stays.
+
+**Two adjacent censors** with inflated round trips take 540, 505 and 540 ms, which is what the timer must give an honest leader at 250 ms. Only a shorter reserve would bring that p99 from 1,576 below 1,500 ms.
+
+**A liar's junk on an idle chain** of four validators grows the log by 0.56 GB a day over 40 s, or by 0.92 if its first term of 160 kB falls within them. Release 0.4.0 gave 0.91 or more in two of four runs, and this one in one of six.
+A voter cannot refuse that term: it cannot tell invented batches from ones that it has missed until they have executed.
