@@ -1,4 +1,5 @@
 #include "mempool_fixture.h"
+#include "protocol/epoch_history.h"
 
 namespace furrow::mempool {
 namespace {
@@ -61,6 +62,23 @@ TEST_F(CheckSharingTest, TrustsOnlyMoreThanFDistinctClaimants) {
   EXPECT_EQ(take_modes(), std::vector{Mode::defer});
   receive_claim(3, batch);
   driver.advance_time(5s);
+  EXPECT_EQ(take_modes(), std::vector{Mode::trust});
+}
+
+TEST_F(CheckSharingTest, ForgetsTheClaimsOfAReplacedValidator) {
+  report_heavy_load();
+  const Batch batch = receive_batch(make_batch_with_first_checker(1));
+  for (const PeerIndex peer : {1, 2}) receive_claim(peer, batch);
+
+  const Change change{.operations = {UpdateValidator{.index = 2, .public_key = PublicKey{}}}};
+  const Block block{BlockContent{.height = {1}, .epoch_end = EpochEnd{{change}}}};
+  const auto epochs = std::make_shared<EpochHistory>(network.chain);
+  const VoteData vote{.committed_header = ExecutionHeader{block->height, block.get_digest()}};
+  ASSERT_TRUE(epochs->add_certified_proof({block, {vote}}));
+  driver.deliver_message(EpochStarted{epochs});
+  receive_claim(3, batch);
+  EXPECT_EQ(take_modes(), std::vector{Mode::defer});
+  receive_claim(4, batch);
   EXPECT_EQ(take_modes(), std::vector{Mode::trust});
 }
 
