@@ -89,6 +89,24 @@ Result<Change> read_change_file(const std::filesystem::path& path, const Chain& 
   return change;
 }
 
+Result<void> check_proposed_configuration(const Chain& chain, const Chain& next) {
+  const auto& old_addresses = chain.get_epoch().addresses;
+  for (const auto& [index, address] : next.get_epoch().addresses) {
+    if (old_addresses.contains(index) && old_addresses.at(index) == address) continue;
+    for (const auto& [other_index, other_address] : next.get_epoch().addresses) {
+      if (other_index != index && other_address == address)
+        return make_error("validators {} and {} would both have the address {}", index, other_index, address);
+    }
+  }
+  const exchange::ExchangeConfig& config = next.get_genesis().exchange;
+  for (const auto& market : std::span{config.markets}.subspan(chain.get_genesis().exchange.markets.size())) {
+    if (market.max_open_interest.value == 0 && !config.is_initial_price_tradable)
+      return make_error("market {} has no max_open_interest, so nothing bounds the loss from a price gap",
+                        market.symbol);
+  }
+  return {};
+}
+
 std::string describe_proposal(const ChangeProposal& proposal) {
   constexpr UnixTimeMs kMaxPrintableTimeMs = 253'402'300'799'000;  // The end of the year 9999.
   const Change& change = proposal.change;

@@ -65,8 +65,9 @@ void propose_change(const GovernanceArguments& arguments) {
   const UnixTimeMs now_ms = read_unix_time_ms();
   change.sequence = get_next_sequence(chain, change.sole_operator);
   change.deadline_ms = now_ms + UnixTimeMs{arguments.lifetime_s} * 1000;
-  if (const auto validity = validate_change(chain, change, now_ms); !validity)
-    fail_command(kBadInput, config::locate_error(arguments.change_file, validity.error()));
+  Result<void> validity = validate_change(chain, change, now_ms);
+  if (validity) validity = check_proposed_configuration(chain, *apply_change(chain, change, now_ms));
+  if (!validity) fail_command(kBadInput, config::locate_error(arguments.change_file, validity.error()));
   unwrap_or_fail(config::write_json_file(arguments.output_file, proposal, config::WriteMode::create),
                  ExitCode::failure);
   fmt::print("{}Wrote {}. It needs the signatures of {} and of {} new keys.\n", describe_proposal(proposal),
@@ -118,6 +119,24 @@ Result<std::uint16_t> fetch_signal_count(const load::Cluster& cluster) {
   return client::read_field<std::uint16_t>(page, "/signal_count");
 }
 
+// `sign` works offline, so it cannot tell that a key has no authority. Validators refuse a change with such a
+// signature.
+SignedChange drop_unauthorized_signatures(const ChangeProposal& proposal, const Chain& chain) {
+  std::set<PublicKey> keys = list_operator_keys(chain, proposal.change);
+  for (const PublicKey& key : list_new_keys(proposal.change)) keys.insert(key);
+  SignedChange signed_change{proposal.change};
+  for (const ChangeSignature& signature : proposal.signatures) {
+    if (keys.contains(signature.public_key)) {
+      signed_change.signatures.push_back(signature);
+    } else {
+      print_diagnostic(fmt::format(
+          "warning: omitted the signature of {}, which is neither an authorizing operator's key nor a new key",
+          signature.public_key));
+    }
+  }
+  return signed_change;
+}
+
 void submit_proposal(const GovernanceArguments& arguments) {
   const ChangeProposal proposal = read_proposal(arguments);
   const load::Cluster cluster = read_running_cluster(arguments.cluster);
@@ -125,13 +144,13 @@ void submit_proposal(const GovernanceArguments& arguments) {
     fail_command(kBadInput, make_error("the proposal is for chain {}; the genesis has chain_id {}", proposal.chain_id,
                                        cluster.get_chain().get_id()));
   }
-  const SignedChange signed_change{proposal.change, proposal.signatures};
   const auto verifier = crypto::make_ed25519_verifier();
   const MonotonicTime deadline = read_monotonic_time() + std::chrono::seconds{arguments.timeout_s};
   MonotonicTime submission_time;
   std::size_t attempt_count = 0;
   std::string status = "no endpoint was asked";
   SharedEpochs epochs = fetch_epochs(cluster);
+  const SignedChange signed_change = drop_unauthorized_signatures(proposal, epochs->get_latest_chain());
   for (; read_monotonic_time() < deadline; epochs = cluster.verifier->get_epochs()) {
     if (const auto number = find_started_epoch(*epochs, proposal.change); number && attempt_count > 0) {
       const Epoch& epoch = epochs->get_chain(*number).get_epoch();

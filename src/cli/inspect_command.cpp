@@ -3,6 +3,7 @@
 #include "inspect/export.h"
 #include "inspect/replay.h"
 #include "inspect/verification.h"
+#include "storage/epoch_file.h"
 #include "storage/posix_file_system.h"
 
 namespace furrow::cli {
@@ -91,6 +92,10 @@ void open_and_run(const InspectArguments& arguments, void (*run)(const Inspectio
       unwrap_or_fail(storage::open_posix_file_system(arguments.data_directory, storage::AccessMode::read_only),
                      ExitCode::resource_unavailable);
   unwrap_or_fail(file_system->lock_directory(), ExitCode::resource_unavailable);
+  if (const auto epochs = storage::read_stored_epochs(*file_system, chain)) {
+    unwrap_or_fail(check_rules_support(epochs->get_latest_chain().get_epoch().rules_version, get_max_rules_version()),
+                   ExitCode::unsupported_rules);
+  }
   const auto directory =
       unwrap_or_fail(storage::recover_directory({file_system, chain.get_id()}, storage::RecoveryMode::read_only),
                      ExitCode::resource_unavailable);

@@ -141,6 +141,15 @@ std::vector<PublicKey> list_new_keys(const Change& change) {
   return {keys.begin(), keys.end()};
 }
 
+std::set<PublicKey> list_operator_keys(const Chain& chain, const Change& change) {
+  std::set<PublicKey> keys;
+  for (PeerIndex index = 0; chain.is_validator(index); ++index) {
+    if (change.sole_operator.value_or(index) == index)
+      keys.insert(chain.get_genesis().validators[index].get_operator_key());
+  }
+  return keys;
+}
+
 Result<Chain> apply_change(const Chain& chain, const Change& change, UnixTimeMs time_ms) {
   Genesis configuration = chain.get_genesis();
   Epoch epoch = chain.get_epoch();
@@ -192,11 +201,7 @@ Result<void> verify_change(const Chain& chain, const crypto::Verifier& verifier,
                            UnixTimeMs time_ms) {
   const auto& [change, signatures] = signed_change;
   FURROW_RETURN_IF_ERROR(validate_change(chain, change, time_ms));
-  std::set<PublicKey> operator_keys;
-  for (PeerIndex index = 0; chain.is_validator(index); ++index) {
-    if (change.sole_operator.value_or(index) == index)
-      operator_keys.insert(chain.get_genesis().validators[index].get_operator_key());
-  }
+  const std::set<PublicKey> operator_keys = list_operator_keys(chain, change);
   const std::vector<PublicKey> new_keys = list_new_keys(change);
   const Hash digest = hash_change(chain.get_id(), change);
   std::set<PublicKey> signers;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/change.h"
 
 // Which changes are valid, and what they do.
@@ -18,6 +20,9 @@ inline constexpr std::uint64_t kSoleChangeIntervalMs = 86'400'000;
 
 // The keys that `change` sets, without repetitions. Each must sign it.
 [[nodiscard]] std::vector<PublicKey> list_new_keys(const Change& change);
+
+// The keys whose signatures authorize `change`.
+[[nodiscard]] std::set<PublicKey> list_operator_keys(const Chain& chain, const Change& change);
 
 // Checks everything but the signatures, for a closing block with `time_ms`.
 [[nodiscard]] Result<void> validate_change(const Chain& chain, const Change& change, UnixTimeMs time_ms);

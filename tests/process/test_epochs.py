@@ -12,7 +12,7 @@ import furrow
 from fault_run import FOLLOWER_DIRECTORY_NAME, SMALL_STORAGE_ARGUMENTS, FaultRun
 from follower_node import create_follower_key
 from governance import Operators
-from localnet import TIMEOUT_S, ExitCode, run_furrow, wait_until
+from localnet import TIMEOUT_S, ExitCode, fetch_text, reserve_address, run_furrow, wait_until
 from python_client_support import create_funded_keys, list_endpoints, make_trade
 
 
@@ -96,6 +96,7 @@ def test_invalid_changes_are_refused_and_change_nothing(localnet):
         ({"update_validators": [{"index": 4, "name": "x"}]}, "validator index is 4"),
         ({"update_validators": [{"index": 0, "address": "north"}]}, "expected host:port"),
         ({"sole_operator": 1, "update_validators": [{"index": 0, "address": "a:1"}]}, "only its keys and address"),
+        ({"update_validators": [{"index": index, "address": "a:1"} for index in (0, 1)]}, "both have the address"),
         ({"rules_version": 60}, "expected the next version"),
         ({"min_signal_count": 3}, "needs rules_version"),
     ],
@@ -105,6 +106,46 @@ def test_propose_names_the_cause_of_an_invalid_change(shared_localnet, tmp_path,
     arguments = ("governance", "propose", "--change", change_file, "--output", tmp_path / "proposal.json")
     assert message in shared_localnet.run_client(*arguments, expected_exit_code=ExitCode.CONFIGURATION_ERROR).stderr
     assert not (tmp_path / "proposal.json").exists()
+
+
+def test_submit_omits_the_signature_of_a_key_without_authority(localnet):
+    operators = Operators(localnet)
+    key_file, public_key = operators.create_key()
+    proposal_file = operators.propose_change(make_rename("north"))
+    operators.sign_proposal(proposal_file, [key_file, *operators.key_files[: operators.quorum]])
+    assert f"omitted the signature of {public_key}" in localnet.run_client("governance", "submit", proposal_file).stderr
+
+
+def test_wrong_addresses_do_not_halt_the_chain_and_a_replaced_node_names_its_successor(localnet):
+    operators = Operators(localnet)
+    updates = [{"index": index, "address": reserve_address(localnet.resources)} for index in range(3)]
+    operators.apply_change({"update_validators": updates})
+    for validator in localnet.validators:
+        validator.restart_process()
+    localnet.wait_until_ready()
+
+    key_file, public_key = operators.create_key()
+    operators.apply_change({"update_validators": [{"index": 3, "public_key": public_key}]}, key_file)
+
+    def fetch_readiness():
+        try:
+            return fetch_text(localnet.validators[3].admin_url + "/readyz")
+        except urllib.error.HTTPError as error:
+            return error.read().decode()
+
+    wait_until(lambda: f"validator 3 has the key {public_key}" in fetch_readiness(), "/readyz names the new key")
+
+
+def test_propose_refuses_an_unbounded_market_except_on_a_test_network(start_localnet, tmp_path):
+    (parameters_file := tmp_path / "parameters.json").write_text('{"exchange": {"is_initial_price_tradable": false}}')
+    localnet = start_localnet("--parameters", parameters_file)
+    (change_file := tmp_path / "change.json").write_text('{"add_markets": [{"symbol": "NEW-PERP"}]}')
+    arguments = ("governance", "propose", "--change", change_file, "--output", tmp_path / "proposal.json")
+    assert (
+        "no max_open_interest"
+        in localnet.run_client(*arguments, expected_exit_code=ExitCode.CONFIGURATION_ERROR).stderr
+    )
+    Operators(localnet).propose_change({"add_markets": [{"symbol": "NEW-PERP", "max_open_interest": 1000}]})
 
 
 def test_clients_follow_epochs_and_honor_a_trusted_epoch(localnet):

@@ -90,5 +90,6 @@ def test_next_rules_version_is_rolled_out_rolled_back_and_activated_under_load(s
     assert report["committed_count"] + report["refused_count"] == report["offered_count"] > 0
 
     first.kill_process(signal.SIGTERM)
+    localnet.run_inspect(first, "verify", expected_exit_code=ExitCode.UNSUPPORTED_RULES)
     inspection = ("inspect", "verify", "--replay", "--data-directory", first.data_directory)
     assert json.loads(run_command(NEXT_BINARY, *inspection, "--genesis", localnet.genesis_file).stdout)["is_valid"]

@@ -146,6 +146,12 @@ HealthReport check_readiness(const Environment& environment, const RequestSubmit
   if (!code) return {true, std::nullopt, "the validator accepts orders"};
   std::string message{describe_error(*code).message};
   if (code == ErrorCode::syncing && !environment.sync.progress.empty()) message += ": " + environment.sync.progress;
+  const Chain& chain = environment.epochs->get_latest_chain();
+  const PeerIndex self = environment.context.self;
+  if (!environment.is_follower() && chain.get_public_key(self) != environment.context.signer.get_public_key()) {
+    message = fmt::format("in epoch {}, validator {} has the key {}, which is not this node's",
+                          chain.get_epoch().number, self, chain.get_public_key(self));
+  }
   return {false, boost::describe::enum_to_string(*code, ""), message};
 }
 
