@@ -1,6 +1,6 @@
 # 10,000 book subscribers on one node
 
-Status: current. The target of 100 ms at p99 is not met.
+Status: current. On 32 idle cores the p99 is at the target of 100 ms, without a margin.
 
 ## Problem
 
@@ -38,9 +38,28 @@ The delay is between zero and one round of 10,000 turns, so 100 ms allows 9 µs 
 so the target needs a whole core for the I/O thread and one for the writers, with no margin. The profile is flat: a turn misses the cache in about 20 objects, of which the fair
 queue's take a fifth.
 
+## Catching up after a pause
+
+After a pause of 4 s the streams took over 10 s to become current. That was blamed on the busy machine, but on 32 idle cores all 20,000 were still late after 20 s.
+The node commits the missed blocks at once, and a commit of over 256 blocks sends every subscription to the history. A timeline of the gateway's metrics showed three causes.
+
+| Cause | Change |
+|---|---|
+| Each connection queues a scan, and other connections' scans serve it first. Its empty job still made a round trip to the scan thread, 1,200 a second, and the real ones waited behind those. | An empty job ends at once, and a summed scan reads eight times as many blocks. |
+| Reading one block of the long commit decoded all of its blocks. | The last two long commits stay decoded. |
+| The cache of sums was cleared with each block, and a sum of 2,048 changes ended wherever its start led. Once the cursors had scattered, each turn built its own sum and the round grew until the log overtook everyone. No pause is needed to enter that state. | Long sums are reused while they cover half of the lag, and full ones end at aligned blocks, so cursors converge. |
+
+These runs had 200,000 or 400,000 resting orders, on 12 vCPUs that other jobs shared. Old and new alternated.
+
+| Build | Time until every stream is under 0.5 s old, in each run |
+|---|---|
+| Before | 18.8 s. In two further runs the streams fell behind for good before the pause. |
+| The first two changes | Over 20 s. The scans ended within 5 s instead of 13, and the third cause remained. |
+| All three | 2.7 s and 3.2 s. At a load average of 90, a third run did not finish subscribing within its 70 s. |
+
+A subscription used to get sums from the history whenever the log had overtaken it, even as the only one, which the checker reported after restarts. It now gets them only
+while 16 connections wait for a scan or the I/O thread is congested.
+
 ## What remains
 
-- On a saturated machine, where the I/O thread had a quarter of a core and the scan thread a tenth, a pause of 4 s sent all subscriptions to the history, and they had not
-  returned after 15 s. With most of a core, 88% of the deliveries arrived in time to be counted, and 4,900 subscriptions were overtaken
-  again at the log's oldest block. With a log of 2,048 blocks instead of 512, none was overtaken twice and all arrived, but the return still takes over 10 s.
-- Several I/O threads would divide the round, but the tracker and the fair queues rely on having one. Followers divide it without that.
+Several I/O threads would divide the round, but the tracker and the fair queues rely on having one. Followers divide it without that.

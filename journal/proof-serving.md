@@ -19,4 +19,7 @@ and default settings, the load generator and the client shared three cores with 
 | 16 small ones | 6,400, 9,500 and 10,000 | 1,545, 327 and 1.1 | 0.33 to 0.41; 0.16 to 0.21 | 20 to 26; 29 to 233 | 19 to 20; 25 to 44 |
 
 With one job, each proof waited for two thread wakeups while the gateway's threads were mostly idle. At 20,000 orders/s the three cores were saturated before any query, and a run on 13 cores
-had 18% stolen time and an order p50 of 180 ms without queries; it served 2,500 to 3,300 proofs a second of 14 to 28 KiB. The target is therefore not shown at that load.
+had 18% stolen time and an order p50 of 180 ms without queries; it served 2,500 to 3,300 proofs a second of 14 to 28 KiB. Those figures measured the lack of cores.
+
+**On 32 idle cores** at 20,000 orders/s, the same code served all 10,000 proofs a second, of 12 to 17 KiB. In three alternating windows the orders' p99 was 41, 37 and 31 ms without
+them, and 65, 36 and 29 with them. A proof takes about 55 µs of the I/O thread, whose profile is flat, and 50 µs of a query thread.
