@@ -73,6 +73,18 @@ TEST_F(BoundaryRuleTest, VotesInTheNextEpochAndIgnoresTheEndedOne) {
   EXPECT_EQ(extend_chain(opening).data.height, Height{25});
 }
 
+TEST_F(BoundaryRuleTest, ForwardsTheEpochsFirstCertificateToTheLeaderIfItPrecedesTheProposal) {
+  const Block block{make_block(end_epoch(extend_chain({extend_chain({extend_chain({parent_qc}, valid_end)})})))};
+  const std::size_t leader_index = block->proposer - (block->proposer > get_subject().get_validator() ? 1 : 0);
+  std::ignore = get_peer(leader_index).take_messages();
+  send_message((leader_index + 1) % 3, Certificates{certify_block(block)});
+  const auto is_forwarded = [&](const PeerMessage& message) {
+    const auto* const certificates = find_message<ConsensusPeerMessage, Certificates>(message);
+    return certificates != nullptr && certificates->highest_qc.data.height == block->height;
+  };
+  EXPECT_EQ(std::ranges::count_if(get_peer(leader_index).take_messages(), is_forwarded), 1);
+}
+
 TEST_F(BoundaryRuleTest, RepeatsTheStartupQueryInTheNextEpoch) {
   const QuorumCertificate closing_qc = extend_chain({extend_chain({extend_chain({parent_qc}, valid_end)})});
   const std::vector<Proposal> old_proposals = get_sent_proposals();
