@@ -55,6 +55,9 @@ SignedChange Operators::sign_change(UpdateValidator update, bool is_sole, Durati
 
 SignedChange Operators::sign_operation(ChangeOperation operation, std::optional<PeerIndex> sole_operator,
                                        Duration lifetime) {
+  if (const auto* const activation = std::get_if<ActivateRules>(&operation)) {
+    for (const auto& host : cluster_.get_hosts()) host->set_signed_rules_version(activation->rules_version);
+  }
   const Chain& chain = get_chain();
   const UnixTimeMs deadline_ms = kStartUnixTimeMs + (simulator_.get_time().time_since_epoch() + lifetime) / 1ms;
   SignedChange signed_change{

@@ -46,8 +46,8 @@ TEST_F(RollingUpgradeTest, ActivatesWithTheLastNeededSignalAndForgetsThatOfARoll
   install_programs({4}, kRulesVersion);
   install_programs({5}, kNextVersion);
   cluster.expect_stable_service(2s);
+  ASSERT_EQ(get_active_version(), kRulesVersion);
   EXPECT_EQ(cluster.get_host(6).get_view().consensus.signal_count, 5);
-  EXPECT_EQ(get_active_version(), kRulesVersion);
 
   Operators::install_program(cluster.get_host(4), kNextVersion);
   cluster.expect_progress("the stop of the outdated host", 5s, [&] { return !cluster.get_host(6).is_running(); });
