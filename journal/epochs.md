@@ -31,6 +31,8 @@ Nothing in the genesis could change. An operator who left used up one of the f f
 | 5 of 2,735 orders did not execute | The replaced validator had accepted them when its links closed | It refuses requests once it holds the change, and leaders wait 1 s |
 | Rarely, an accepted order was skipped | The client resent a refused order to another validator, where it overtook its session's accepted one | The replaced validator holds its refusals until its accepted requests have committed |
 | In 2 of 4 runs of the process test with that rule, an order through a follower was skipped | The follower got the held refusal before the report that moves it to another upstream, and accepted the session's next order | Followers get the report when the drain starts |
+| An epoch's first, honest leader was demoted (seeds 505815 and 506018) | A liar gave the first QC to a validator that had switched late. That one no longer voted, and the leader lacked a quorum. | A validator forwards that QC to the leader unless it has voted. The same for every height was not tried: it would add messages to ordinary rounds. |
+| After wrong addresses in a change and a restart, no quorum could connect | A change's address replaced that of `peers.json`, and only another change could correct it | Every fourth failed attempt uses the address of `peers.json` |
 
 ## Cost
 
