@@ -81,7 +81,10 @@ void Client::submit_request(Submission submission) {
     route.attempt_time = now;
   }
   route.requests.push_back(request);
-  if (route.can_send()) {
+  if (route.can_send() && (route.has_backlog || route.is_window_full())) {
+    route.has_backlog = true;
+    deferred_routes_.insert(request.route_id);
+  } else if (route.can_send()) {
     if (!send_if_due(request, route, now)) stop_sending(request, now);
   } else if (!route.has_unsent_cancel && is_cancel_only(request.submission.request)) {
     route.has_unsent_cancel = true;
@@ -163,9 +166,19 @@ void Client::send_due_requests(RouteId route_id, MonotonicTime now) {
   Route* route = find_route(route_id);
   if (route == nullptr || !route->can_send()) return;
   std::vector<OpenRequest*> stopped_requests;
+  // Of a long open-loop session, a request in flight is signed again only once its skip is reported.
+  const bool keeps_sent_requests = is_long(*route) && !has_substitutes(route->requests.front());
+  if (keeps_sent_requests && route->awaited_count + route->accepted_count == route->requests.size()) {
+    route->has_backlog = false;
+    return;
+  }
   for (OpenRequest& request : route->requests) {
+    if (keeps_sent_requests && request.answer != Answer::unsent) continue;
+    route->has_backlog = route->is_window_full();
+    if (route->has_backlog) break;
     if (!send_if_due(request, *route, now)) stopped_requests.push_back(&request);
   }
+  if (route->has_backlog) deferred_routes_.insert(route_id);
   for (OpenRequest* request : stopped_requests) stop_sending(*request, now);
 }
 

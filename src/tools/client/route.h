@@ -66,6 +66,9 @@ struct OpenRequest : VersionedRequest, RouteHook, WatchHook {
 // After a refusal the route sends nothing until the validator has answered every request, so that one frame can hold
 // all resends. A *draining* route also waits until each accepted request has executed or been skipped.
 struct Route {
+  // A session's further requests wait for answers. A whole backlog at once would expire in the queues, or be refused.
+  static constexpr std::uint32_t kMaxAwaitedCount = 4'096;
+
   boost::intrusive::list<OpenRequest, boost::intrusive::base_hook<RouteHook>> requests;
   std::uint32_t key = 0;       // The route key of its first request.
   MonotonicTime attempt_time;  // When the oldest request was sent or, without an endpoint, when to send it.
@@ -80,6 +83,7 @@ struct Route {
   std::uint8_t timeout_count = 0;  // Consecutive, as are the counts before and after it.
   std::uint8_t decline_count = 0;
   bool has_declined_request = false;
+  bool has_backlog = false;        // The latest scan stopped at kMaxAwaitedCount.
   bool is_draining = false;        // Implies `has_declined_request`.
   bool has_unsent_cancel = false;  // Since the start of the latest attempt, as is the next.
   bool has_refused_cancel = false;
@@ -87,6 +91,9 @@ struct Route {
   void set_answer(OpenRequest& request, Answer answer);
   void remove_request(OpenRequest& request);
   [[nodiscard]] bool can_send() const { return endpoint && !has_declined_request; }
+  [[nodiscard]] bool is_window_full() const {
+    return awaited_count >= kMaxAwaitedCount && requests.front().account != nullptr;
+  }
   // Whether `endpoint` has declined a request and answered all others.
   [[nodiscard]] bool is_declined() const {
     return has_declined_request && awaited_count == 0 && (!is_draining || accepted_count == 0);

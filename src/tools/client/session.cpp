@@ -166,9 +166,11 @@ SendStep AccountSessions::prepare_version(VersionedRequest& request, VersionKind
       predecessor != nullptr ? last.after == predecessor->number : last.after <= request.session->proven_number;
   const bool is_outdated = last.kind != kind || !(has_required_after || has_fixed_bytes) ||
                            (request.is_abandoned && !can_expire_by(request, last_expiry_ms, time));
-  const bool is_predecessor_resent = predecessor != nullptr && predecessor->send_index > request.send_index;
+  // A validator ignores a copy of what it still holds, so an open-loop client waits for the report of the skip.
+  const bool is_predecessor_resent =
+      signs_substitutes_ && predecessor != nullptr && predecessor->send_index > request.send_index;
   if (request.is_sent() && !is_lost && !is_outdated && !is_predecessor_resent) return SendStep::keep;
-  // Without substitutes, a cancel that expires makes all its successors be sent again. If the oldest request of a
+  // Without substitutes, a cancel that expires gets all its successors skipped. If the oldest request of a
   // backlog had no time to commit, that would repeat for each request, and none would ever execute.
   const UnixTimeMs margin_ms = std::min<UnixTimeMs>(time.result_timeout_ms, request.half_lifetime_ms);
   if (!signs_substitutes_ && !can_expire_by(request, request.body.expiry_ms - margin_ms, time)) {

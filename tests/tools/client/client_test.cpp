@@ -330,6 +330,22 @@ TEST_F(ClientTest, OpenLoopSessionResendsOnlyOnceItsAcceptedRequestsAreDecided) 
   EXPECT_THAT(get_executed_actions(), ElementsAre(exchange::CancelAll{}));
 }
 
+TEST_F(ClientTest, SessionSendsItsBacklogOnlyAsTheEndpointAnswers) {
+  constexpr std::size_t kRequestCount = Route::kMaxAwaitedCount + 10;
+  add_claiming_server([](std::uint64_t number, const auto& ids) {
+    return number == Route::kMaxAwaitedCount ? make_reply(AcceptedFrame{{ids.front()}}) : Reply{};
+  });
+  const crypto::Ed25519Signer signer = make_signer(9);
+  SessionSigner session{verifier_.get_chain(), signer};
+  Client client{verifier_, options_, {.on_outcome = [](const Submission&, const Outcome&) {}}};
+  ASSERT_TRUE(client.connect_endpoints());
+  for (std::size_t index = 0; index < kRequestCount; ++index)
+    client.submit_request(session.sign_submission({exchange::PlaceOrder{}}, 50s));
+  while (servers_[0].get_received_requests().size() <= Route::kMaxAwaitedCount) client.get_io_context().run_for(20ms);
+  client.get_io_context().run_for(200ms);
+  EXPECT_EQ(servers_[0].get_received_requests().size(), Route::kMaxAwaitedCount + 1);
+}
+
 // Each request commits after a longer delay than the one before it, as in a chain that is late as a whole.
 TEST_F(ClientTest, BulkTrafficIsNotResentWhileRequestsCommitInOrder) {
   constexpr std::size_t kRequestCount = 100;
