@@ -50,6 +50,21 @@ processor, and waiting for claims delays `pending` results by up to 100 ms.
 The first choice was a fixed threshold of 60,000 requests/s. It never helped a processor without the vector kernel, and with responsive
 rounds the wait for claims delays commits too. [admission-control.md](admission-control.md) has the runs.
 
+## The wait for claims
+
+On one simulated site, 100,000 orders/s took 48 / 91 ms (p50 / p99) and 200,000 took 333 / 507. The step was the sharing: a vote needs the execution of an earlier block, which waits for claims. A claim waited up to 150 ms
+for a batch to travel with, and long rounds make authors seal less often. These are 100 validators at 200,000 orders/s, one seed each:
+
+| | One site | `two_chain` | Ten regions | `two_chain` |
+|---|---|---|---|---|
+| Before | 333 / 507 | 327 / 598 | 510 / 814 | 649 / 1,002 |
+| A claim waits half a round, and 37 to 150 ms | 124 / 224 | 161 / 301 | 512 / 817 | 544 / 926 |
+| With a quorum 50 ms away, only saturation starts sharing | | | 408 / 703 | 339 / 561 |
+
+Validators got 1,700 messages a second before and 2,400 after. The simulator overstates both effects: each request stands for 200, so authors have too few batches to carry claims.
+Without any sharing, one site took 62 / 160 in a shorter run, but the simulated checkers have cores to spare, which the real ones above did not. So the threshold stays there.
+On 50 validators in ten regions, 55 ms of the remaining latency was the simulator's charge for writing a block's batches, of which a node writes most on arrival.
+
 ## Details at release 0.5.0
 
 ### The rules

@@ -45,6 +45,13 @@ TEST_F(CheckSharingTest, SharesChecksAtAnyRateOnceTheCheckersSaturateAndLaterRet
   EXPECT_EQ(find_mode_after(40s, 0), Mode::check);
 }
 
+TEST_F(CheckSharingTest, HeavyLoadAloneSharesNoChecksWithDistantPeers) {
+  driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 90ms)});
+  report_heavy_load();
+  receive_batch(make_batch_with_first_checker(1));
+  EXPECT_EQ(take_modes(), std::vector{Mode::check});
+}
+
 TEST_F(CheckSharingTest, ChecksOnlyAssignedBatchesUnderHeavyLoad) {
   report_heavy_load();
   for (PeerIndex first_checker = 0; first_checker < 7; ++first_checker)

@@ -12,6 +12,8 @@ constexpr Duration kMinSharingPeriod = 3s;
 static_assert(kMinSharingPeriod > 2 * kRefreshPeriod, "one late ClaimRequest must not end the claims");
 // Beyond f + 1, this share of the validators checks each batch too, so that a few slow ones do not matter.
 constexpr std::size_t kSpareCheckerPercent = 8;
+// From this round trip on, claims take longer than the checks, so only saturated checkers justify them.
+constexpr Duration kMinDistantRoundTrip = 50ms;
 // More validators check each batch while over this share of the deferred batches gets too few claims.
 constexpr std::size_t kMaxUnclaimedPercent = 5;
 
@@ -115,8 +117,9 @@ void CheckSharer::adapt_checker_count() {
 void CheckSharer::record_checks(const BatchesChecked& checked, MonotonicTime now) {
   load_.record_checks(checked, is_sharing(now), now);
   const auto threshold = static_cast<double>(view_.options.shared_check_threshold_per_s);
-  if (threshold > 0 && (load_.get_request_rate(now) > threshold || load_.is_above_limit(now)))
-    sharing_end_time_ = now + kMinSharingPeriod;
+  const bool exceeds_threshold =
+      load_.get_request_rate(now) > threshold && view_.links.get_quorum_round_trip() < kMinDistantRoundTrip;
+  if (threshold > 0 && (exceeds_threshold || load_.is_above_limit(now))) sharing_end_time_ = now + kMinSharingPeriod;
   for (const Hash& digest : checked.valid_digests) recent_valid_digests_.push_back(digest);
   if (claim_requests_.empty()) return;
   if (unsent_claim_.digests.empty()) oldest_unsent_time_ = now;
