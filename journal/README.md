@@ -89,6 +89,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [executor-pipeline](executor-pipeline.md) | Flat hashed tables, a replica, and stage threads. | Partly superseded by [page-undo-log](page-undo-log.md) |
 | [page-undo-log](page-undo-log.md) | Readers see the hashed tables through an undo log. | Current |
 | [flat-rules](flat-rules.md) | Flat indexes for the rules. | Current |
+| [state-regressions](state-regressions.md) | Profiles of the preload, the restore, memory and capacity, and what they removed. | Current |
 
 ## Storage and sync
 
