@@ -123,6 +123,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [quorum-polls](quorum-polls.md) | One poll of a quorum replaces the staleness predicates. | Current |
 | [stream-log](stream-log.md) | Subscribers pull blocks from a log. | Current |
 | [many-subscribers](many-subscribers.md) | 10,000 book subscribers on one node. | Current |
+| [query-timings](query-timings.md) | What each query costs on a million blocks, and in each client. | Current |
 | [queue-limits](queue-limits.md) | Limits on the queues between threads. | Current |
 
 ## Clients
