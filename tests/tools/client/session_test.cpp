@@ -189,6 +189,15 @@ TEST_F(SessionTest, OnlyACancelAllPassesTheCancelsOfAnotherKey) {
 }
 
 // A search of the backlog for each request would take 10^10 steps.
+TEST(SessionWithoutSubstitutesTest, SuccessorOfAResentCancelIsResentOnlyOnceItIsLost) {
+  TestAccount account{.signs_substitutes = false};
+  TestRequest& cancel = account.send_actions({CancelOrder{{1}}});
+  TestRequest& order = account.send_actions({PlaceOrder{}});
+  EXPECT_EQ(account.prepare_send(cancel, true), SendStep::send);
+  EXPECT_EQ(account.prepare_send(order), SendStep::keep);
+  EXPECT_EQ(account.prepare_send(order, true), SendStep::send);
+}
+
 TEST(SessionWithoutSubstitutesTest, ExpiringBacklogIsResentOnceInEachResultTimeout) {
   constexpr std::size_t kRequestCount = 2'000;
   TestAccount account{.signs_substitutes = false};
