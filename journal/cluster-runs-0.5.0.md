@@ -44,7 +44,7 @@ did, and the loop starved the lane's other sessions.
 Sixteen validators over emulated links, five of them crashed, with a fixed cadence and four pauses of 2.5 s, reproduce it. Now a resend needs the measured result timeout of remaining lifetime, so one pass drops
 everything older. In one run each, resends fell from 30.3 million to 0.43 million, and the load recovered instead of staying at zero. Clients that renew their cancels do not drop them, and are unchanged.
 
-What remains: a block skips a request without an answer, so the session learns of it by a timeout. A hint from the validator that took the request would save that wait; it is not built.
+[session-resends.md](session-resends.md) has the cause of the remaining losses.
 
 A second collapse followed a power loss on all 100 validators, at only 5,000 orders/s: for the remaining minute half of the orders committed, after 8 s. The chain was nearly idle. Each frame that ended a request made the generator scan
 that request's whole session, so its thread had no time to write to its sockets, and what it wrote had expired. The first guesses, the mempool's throttle and the gateway's lookups of expired requests, were wrong.

@@ -55,6 +55,14 @@ After all validators restarted on saturated cores, the load sometimes stayed at 
 Each expired cancel made it queue the whole backlog again, and the copies had expired when they reached the validators. The window alone did not end that: the ninth restart took 38 s.
 With the shorter scan too, 14 restarts took 1.5 to 5.3 s. A generator that lacks the CPU time for its rate still falls behind, and sooner than with the plain flow.
 
+### A refused cancel under overload
+
+This remains. A refused cancel gets every request in flight behind it skipped, and the session waits for those reports before it resends them. With 100 validators at 200,000 orders/s, just above their capacity, sessions
+committed 150,000 to 165,000 a second with a p99 of 4 to 7 s. The plain flow's was 670 ms.
+
+"client: try dropping the requests in flight behind a refused cancel" gave those requests up instead. On four validators with links of 800 kB/s, one run at 20,000 orders/s committed 127,663 orders against 131,112,
+and 22,281 were skipped against 754, so it was removed. The skipped requests take capacity either way. A mempool that also refused each request whose `after` it has just refused would avoid that; it is not built.
+
 ## The latency of sessions
 
 On 100 validators at one site, a later pair of runs gave a p50 of 45 ms with sessions and 44 without, so the earlier 107 against 60 is unexplained and did not recur. A request with a session and a trade key is about a third larger,

@@ -8,6 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMaintenanceInterval = 50ms;
+// A longer route is scanned once in each kMaintenanceInterval. A scan for each answer would take quadratic time.
+constexpr std::size_t kMaxShortRouteLength = 64;
 // A commit takes at most this many block intervals while the leaders are correct.
 constexpr int kCommitIntervalCount = 4;
 // A route waits before each attempt once this many endpoints have declined it. The delay grows up to the maximum.
@@ -18,6 +20,8 @@ constexpr Duration kMaxRetryDelay = 1s;
 constexpr std::uint32_t kFinalityIntervalMs = 1'000;
 // For this long after a submission, a presigned request can name an executed number in `after` and still be sent as is.
 constexpr Duration kAccountRetention = 5s;
+
+bool is_long(const Route& route) { return route.requests.size() > kMaxShortRouteLength; }
 
 std::vector<EndpointIndex> list_excluded_endpoints(const Route& route) {
   std::vector<EndpointIndex> excluded = route.requests.front().list_reporting_endpoints();
@@ -150,8 +154,8 @@ void Client::update_routes(MonotonicTime now) {
     const RouteId route_id = changed_routes_.extract(changed_routes_.begin()).value();
     if (const Route* route = find_route(route_id); route != nullptr && route->is_declined()) {
       move_route(route_id, now, false);
-    } else if (route != nullptr && route->is_long()) {
-      deferred_routes_.insert(route_id);  // A scan for each answer would take quadratic time.
+    } else if (route != nullptr && is_long(*route)) {
+      deferred_routes_.insert(route_id);
     } else {
       send_due_requests(route_id, now);
     }
@@ -163,7 +167,7 @@ void Client::send_due_requests(RouteId route_id, MonotonicTime now) {
   if (route == nullptr || !route->can_send()) return;
   std::vector<OpenRequest*> stopped_requests;
   // Of a long open-loop session, a request in flight is signed again only once its skip is reported.
-  const bool keeps_sent_requests = route->is_long() && !has_substitutes(route->requests.front());
+  const bool keeps_sent_requests = is_long(*route) && !has_substitutes(route->requests.front());
   if (keeps_sent_requests && route->awaited_count + route->accepted_count == route->requests.size()) {
     route->has_backlog = false;
     return;
@@ -310,7 +314,7 @@ bool Client::is_overdue(const Route& route, MonotonicTime now) const {
   if (!route.endpoint) return now >= route.attempt_time;
   const Duration timeout = get_route_timeout(route) * (1 << route.timeout_count);
   if (now < route.attempt_time + timeout) return false;
-  return requests_.size() <= Route::kMaxShortLength || progress_.is_overtaken(route.attempt_time + timeout / 2) ||
+  return requests_.size() <= kMaxShortRouteLength || progress_.is_overtaken(route.attempt_time + timeout / 2) ||
          now >= std::max(route.attempt_time, progress_.get_latest_commit_time()) + 2 * timeout;
 }
 
@@ -320,7 +324,7 @@ void Client::check_routes(MonotonicTime now) {
   // A long route is costly to move, so each of its commits extends this deadline.
   const auto get_result_deadline = [&](const Route& route) {
     const MonotonicTime start_time =
-        route.is_long() ? std::max(route.attempt_time, route.commit_time) : route.attempt_time;
+        is_long(route) ? std::max(route.attempt_time, route.commit_time) : route.attempt_time;
     return start_time + result_timeout * (1 << route.timeout_count);
   };
   std::vector<MonotonicTime> earliest_deadlines(options_.endpoints.size(), MonotonicTime::max());
@@ -344,7 +348,7 @@ void Client::check_routes(MonotonicTime now) {
     const bool is_silent = !pool_.probe_endpoint(endpoint, now, options_.min_resend_timeout);
     if (!(is_slow || is_silent) || !pool_.demote_endpoint(endpoint, now)) continue;
     for (const auto& [route_id, route] : routes_) {
-      if (route.endpoint == endpoint && (is_silent || !route.is_long() || now >= get_result_deadline(route)))
+      if (route.endpoint == endpoint && (is_silent || !is_long(route) || now >= get_result_deadline(route)))
         due_route_ids.push_back(route_id);
     }
   }

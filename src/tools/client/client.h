@@ -152,7 +152,6 @@ class Client {
   bool finish_if_unexecutable(OpenRequest& request);
   void finish_executed_request(OpenRequest& request, VersionKind kind, Outcome outcome);
   void finish_request(OpenRequest& request, Outcome outcome);
-  void abandon_sent_successors(OpenRequest& refused, MonotonicTime now);
   void remove_from_route(OpenRequest& request);
   void watch_request(OpenRequest& request, MonotonicTime now);
   void watch_version(RequestVersion& version, EndpointIndex endpoint);

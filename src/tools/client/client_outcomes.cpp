@@ -46,7 +46,6 @@ FinalStatus Client::get_failure_status(const OpenRequest& request) const {
 void Client::abandon_refused_request(OpenRequest& request, MonotonicTime now) {
   const bool is_no_op_refused = request.versions.back().kind == VersionKind::no_op;
   request.is_refused |= !is_no_op_refused;
-  abandon_sent_successors(request, now);
   if (finish_if_unexecutable(request)) return;
   // Without a substitute only the reports of its expiry decide it. That needs enough endpoints, and a near expiry.
   const bool can_be_proven = has_substitutes(request) && !is_no_op_refused;
@@ -57,18 +56,6 @@ void Client::abandon_refused_request(OpenRequest& request, MonotonicTime now) {
   if (is_no_op_refused) return stop_sending(request, now);
   if (handlers_.on_abandoned && request.refusal) handlers_.on_abandoned(request.submission, *request.refusal);
   abandon_request(request, now);
-}
-
-// The requests in flight behind a dropped cancel will be skipped. Resending them would hold a long session back for two
-// commit latencies at each such refusal. The next receipt proves that they did not execute.
-void Client::abandon_sent_successors(OpenRequest& refused, MonotonicTime now) {
-  if (refused.account == nullptr || has_substitutes(refused) || !refused.is_routed() || refused.versions.size() > 1 ||
-      refused.may_execute() || std::ranges::none_of(refused.body.actions, is_cancel_or_revocation))
-    return;
-  Route& route = routes_.at(refused.route_id);
-  if (!route.is_long()) return;
-  for (auto next = std::next(route.requests.iterator_to(refused)); next != route.requests.end() && next->is_sent();)
-    stop_sending(*next++, now);
 }
 
 void Client::abandon_request(OpenRequest& request, MonotonicTime now) {

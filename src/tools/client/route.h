@@ -66,8 +66,6 @@ struct OpenRequest : VersionedRequest, RouteHook, WatchHook {
 // After a refusal the route sends nothing until the validator has answered every request, so that one frame can hold
 // all resends. A *draining* route also waits until each accepted request has executed or been skipped.
 struct Route {
-  // A longer route is costly to scan and to move.
-  static constexpr std::size_t kMaxShortLength = 64;
   // A session's further requests wait for answers. A whole backlog at once would expire in the queues, or be refused.
   static constexpr std::uint32_t kMaxAwaitedCount = 4'096;
 
@@ -92,7 +90,6 @@ struct Route {
 
   void set_answer(OpenRequest& request, Answer answer);
   void remove_request(OpenRequest& request);
-  [[nodiscard]] bool is_long() const { return requests.size() > kMaxShortLength; }
   [[nodiscard]] bool can_send() const { return endpoint && !has_declined_request; }
   [[nodiscard]] bool is_window_full() const {
     return awaited_count >= kMaxAwaitedCount && requests.front().account != nullptr;
