@@ -136,6 +136,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [client-tls](client-tls.md) | TLS for the client commands. | Current |
 | [cpp-client-sessions](cpp-client-sessions.md) | Sessions in the C++ client. | Current |
 | [python-sessions](python-sessions.md) | Sessions in the Python client. | Current |
+| [session-resends](session-resends.md) | Gateways report skips, and a session moves only if its endpoint is worse than the others. | Current |
 | [python-verified-reads](python-verified-reads.md) | The Python client verifies what it reads. | Current |
 | [typescript-client](typescript-client.md) | The TypeScript client's signatures. | Current |
 | [stalled-cancels](stalled-cancels.md) | Cancels of an account without allowance. | Current |

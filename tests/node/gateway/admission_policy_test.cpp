@@ -70,7 +70,7 @@ TEST_F(AdmissionPolicyTest, SenderOfASessionLearnsOfASkipAfterTheReceiptsOfItsBl
   const EncodedRequest unordered = submit_accepted_request();
   TestWebSocket watcher{port};
   watcher.send_frame(WatchFrame{{skipped.id}});
-  watcher.receive_frame<AcceptedFrame>();
+  EXPECT_THAT(watcher.receive_frame<AcceptedFrame>().request_ids, ElementsAre(skipped.id));
 
   validator.deliver_message(
       RequestsIgnored{{skipped.id, unordered.id}, validator.append_block({{executed.id}}).height});

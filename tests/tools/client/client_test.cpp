@@ -341,6 +341,7 @@ TEST_F(ClientTest, RefusedCancelMakesAnOpenLoopSessionResendItsRequestsInFlightO
     return Reply{{encode(ServerFrame{RefusedFrame{{ids.front()}, ErrorCode::overloaded}}),
                   encode(ServerFrame{AcceptedFrame{successors}}), encode(ServerFrame{SkippedFrame{successors}})}};
   });
+  ASSERT_TRUE(verifier_.verify_finality(make_commit({1'000}, read_unix_time_ms()).finality));
   const crypto::Ed25519Signer signer = make_signer(9);
   SessionSigner session{verifier_.get_chain(), signer};
   Client client{verifier_, options_, {.on_outcome = [](const Submission&, const Outcome&) {}}};
