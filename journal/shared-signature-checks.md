@@ -62,7 +62,10 @@ for a batch to travel with, and long rounds make authors seal less often. These 
 | With a quorum 50 ms away, only saturation starts sharing | | | 408 / 703 | 339 / 561 |
 
 Validators got 1,700 messages a second before and 2,400 after. The simulator overstates both effects: each request stands for 200, so authors have too few batches to carry claims.
-Without any sharing, one site took 62 / 160 in a shorter run, but the simulated checkers have cores to spare, which the real ones above did not. So the threshold stays there.
+Without any sharing, one site took 62 / 160 in a shorter run, although the simulated checkers have cores to spare.
+
+Before the shorter wait, 100 real validators on 34 machines without AVX-512 were offered 200,000 orders/s, in one run each. They committed 157,000 with the threshold of 160,000, on 1.25 cores each, and 193,000
+when only saturation started the sharing, on 1.79. The threshold is therefore 300,000 now. Release 0.4.0 committed 200,000 with the same sharing, and both runs waited about 50 ms a round for execution, so claims are not the whole cause.
 On 50 validators in ten regions, 55 ms of the remaining latency was the simulator's charge for writing a block's batches, of which a node writes most on arrival.
 
 ## Details at release 0.5.0

@@ -25,10 +25,10 @@ struct Options {
   // A validator with far more than its share of the traffic sends batches through relays once sending them to every
   // peer would take more than this, and on a wide-area network more than half of the uplink. 0 turns relaying off.
   std::size_t relay_threshold_bytes_per_s = 24 * kMebibyte;
-  // Above this many requests per second in the whole network, validators divide the signature checks between them.
+  // Above this many requests per second in a local network, validators divide the signature checks between them.
   // A validator whose checkers saturate starts earlier. 0 makes it check everything itself. See
   // journal/shared-signature-checks.md.
-  std::size_t shared_check_threshold_per_s = 160'000;
+  std::size_t shared_check_threshold_per_s = 300'000;
   // Requested batches in flight to one peer. The node derives it from the limits of its send queues.
   std::size_t max_response_bytes_in_flight = 16 * kMebibyte;
   // Not a setting. In the simulator each request can stand for this many, and the sizes that choose a route, a seal
