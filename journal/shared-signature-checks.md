@@ -60,6 +60,7 @@ for a batch to travel with, and long rounds make authors seal less often. These 
 | Before | 333 / 507 | 327 / 598 | 510 / 814 | 649 / 1,002 |
 | A claim waits half a round, and 37 to 150 ms | 124 / 224 | 161 / 301 | 512 / 817 | 544 / 926 |
 | With a quorum 50 ms away, only saturation starts sharing | | | 408 / 703 | 339 / 561 |
+| A threshold of 300,000 | 71 / 184 | 60 / 155 | | |
 
 Validators got 1,700 messages a second before and 2,400 after. The simulator overstates both effects: each request stands for 200, so authors have too few batches to carry claims.
 Without any sharing, one site took 62 / 160 in a shorter run, although the simulated checkers have cores to spare.
