@@ -15,8 +15,10 @@ Result<void> LogAppender::start_segment(bool uses_spare) {
   return sync_records();
 }
 
-Result<void> LogAppender::restore_derived_commit(const History& history) {
-  const auto commit = checkpoint_.derive_commit(last_commit_height_);
+Result<void> LogAppender::restore_derived_commit(const History& history, Height snapshot_height) {
+  auto commit = checkpoint_.derive_commit(last_commit_height_);
+  // Pruning can have removed the parent's commit, but only if the snapshot covers it.
+  if (!commit && snapshot_height > last_commit_height_) commit = checkpoint_.derive_commit(snapshot_height);
   if (!commit) return {};
   const BlockRecord& block = commit->blocks.front().stored;
   if (history.read_batches(block, 0, block.batch_locations.size())) {

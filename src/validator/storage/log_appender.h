@@ -20,7 +20,8 @@ class LogAppender {
   // Starts a segment with a durable checkpoint. Required before any append; the previous segment must be synced.
   [[nodiscard]] Result<void> start_segment(bool uses_spare = false);
   // At a start: writes the record of a commit that may have been reported before its record was durable.
-  [[nodiscard]] Result<void> restore_derived_commit(const History& history);
+  // `snapshot_height` is 0 without a snapshot.
+  [[nodiscard]] Result<void> restore_derived_commit(const History& history, Height snapshot_height);
   // Makes everything that was appended durable and readable.
   [[nodiscard]] Result<void> sync_records();
   // Makes it only readable.

@@ -99,6 +99,27 @@ INSTANTIATE_TEST_SUITE_P(Orders, GroupCommitTest,
 
 class MissingVoteTest : public StorageFixture {};
 
+class PrunedLogTest : public StorageFixture {};
+
+// A commit that follows from a durable vote is reported without its own fsync, so a start must write it again.
+TEST_F(PrunedLogTest, StartDerivesTheCommitOfTheSnapshotsChild) {
+  options.storage.snapshot_interval_blocks = 1;
+  chain.append_commit({});
+  restart_node();
+  store_commits(chain.commits);
+  node->run_for(10s);
+  sim::SimulatedDisk::Image image = disk.copy_image();
+  std::erase_if(image, [](const auto& file) { return file.first != "snapshot"; });
+  restart_from_image(image);
+  ASSERT_EQ(get_stored_height(), chain.commits[0].get_header().height);
+
+  const StoreCommit commit = chain.append_commit({.batch_count = 1});
+  vote_for_block(commit.blocks[0].committed.full_block, *commit.certificate);
+  restart_node();
+  EXPECT_EQ(get_stored_height(), commit.get_header().height);
+  EXPECT_TRUE(node->get_history()->read_finality(commit.get_header().height));
+}
+
 TEST_F(MissingVoteTest, CommitWaitsOneMillisecondForTheVote) {
   chain.append_commit({});
   restart_node();
