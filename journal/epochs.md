@@ -39,3 +39,20 @@ Nothing in the genesis could change. An operator who left used up one of the f f
 A boundary takes three empty rounds, an fsync and up to one round trip, and the next commit three more rounds. Four validators on one shared
 machine, at 1,000 orders/s with 50 ms blocks when idle, had a longest commit gap of 55 ms while each was replaced in turn. Under other load on that machine,
 the same run had 233 ms.
+
+At 20,000 orders/s, 5 to a request, four validators and the load shared three cores of a busy machine. Each of three runs listed a market, traded in it, delisted it with open positions,
+replaced the bridge's keys and replaced every validator, two of them with an empty disk. All 573,760, 496,695 and 490,530 orders committed. The longest commit gaps, restarts included, were 171, 181 and 52 ms.
+
+## Sweeps
+
+`furrow-sim --scenario epochs`, with changes of the exchange and activations of a rules version:
+
+| Seeds | Failures |
+|---|---|
+| 500000 to 509999: 98,855 epochs, 44,382 changes of the exchange, 3,619 activations | Four honest leaders were demoted. Forwarding the epoch's first QC fixed three; 503235 is a known issue. |
+| 600000 to 609999, after that fix | 605064, 607323 and 608266 demote an honest leader, none at an epoch's first height. Their cause was not found. 602475 lost a reported commit on one node. |
+
+In 602475, pruning had removed every commit up to the snapshot, so a start could not derive the next commit from the safety record. A start now also derives the snapshot's child.
+The first guess, to use the pruned height, failed: that was 0 after the power loss.
+
+The groups of directed tests are in `epoch_test.cpp`, `epoch_fault_test.cpp` and `rolling_upgrade_test.cpp`. Changing `term_length` at a boundary was not built: `Chain::get_term` divides by it, in components that keep epoch 0's `Chain`.
