@@ -1,6 +1,6 @@
 # 10,000 book subscribers on one node
 
-Status: current. On 32 idle cores the p99 is at the target of 100 ms, without a margin.
+Status: current. The target of 100 ms at p99 is not met: four runs on 32 idle cores gave 100 to 134 ms.
 
 ## Problem
 
@@ -56,6 +56,8 @@ These runs had 200,000 or 400,000 resting orders, on 12 vCPUs that other jobs sh
 | Before | 18.8 s. In two further runs the streams fell behind for good before the pause. |
 | The first two changes | Over 20 s. The scans ended within 5 s instead of 13, and the third cause remained. |
 | All three | 2.7 s and 3.2 s. At a load average of 90, a third run did not finish subscribing within its 70 s. |
+
+On 32 idle cores with 2 million resting orders, three runs with all changes took 1.9 to 2.0 s.
 
 A subscription used to get sums from the history whenever the log had overtaken it, even as the only one, which the checker reported after restarts. It now gets them only
 while 16 connections wait for a scan or the I/O thread is congested.
