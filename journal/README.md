@@ -149,6 +149,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [adversary](adversary.md) | One adversary controls all faulty validators. | Partly superseded by [strict-simulator-checks](strict-simulator-checks.md) |
 | [strict-simulator-checks](strict-simulator-checks.md) | The 5 s liveness limit runs from the heal, and exceeding it is reported. | Current |
 | [checker](checker.md) | A checker that shares no code with the node judges real clusters. | Current |
+| [client-soak](client-soak.md) | Real clients' records under faults and epoch changes are checked against the chain. | Current |
 | [solvency-properties](solvency-properties.md) | Colluding accounts search for a profit, without knowing the margin rules. | Partly superseded by [stepped-marks](stepped-marks.md) |
 | [memory-growth](memory-growth.md) | Caches fill on demand, and cached checks expire. | Current |
 | [load-generator](load-generator.md) | The generator is open-loop, keeps no state between runs, and moves its prices. | Current. [A moving market](load-generator.md#a-moving-market) replaced the static prices of the first section as the default |
