@@ -26,15 +26,17 @@ The checker's 20 promises run on the same chain. Nine alterations of a recorded 
 
 ## Result
 
-These runs followed "docs: update the simulated latencies and the changelog". Each had three cores of a shared machine, and blocks at least 20 ms apart.
+The first three runs followed "docs: update the simulated latencies and the changelog", and the last "storage: derive a reported commit whose parent only the snapshot holds".
+Each had three cores of a shared machine, and blocks at least 20 ms apart.
 
 | Validators, liars | Seed | Duration | Background orders/s | Faults | Traders' requests: committed, failed, unknown | Longest resume, rejoin | Violations |
 |---|---|---|---|---|---|---|---|
 | 7, 1 | 101 | 240 s | 300 | 52 | 13,488, 1,619, 0 | 0.9 s, 1.8 s | 0 |
 | 4, 0 | 102 | 200 s | 2,000 | 48 | 11,296, 1,240, 0 | 0.7 s, 2.1 s | 0 |
 | 7, 2 | 103 | 120 s | 100 | 23 | 18,849, 2,790, 0 | 0.9 s, 0.5 s | 0 |
+| 7, 1 | 104 | 200 s | 300 | 51 | 11,547, 1,417, 0 | 0.8 s, 2.0 s | 0 |
 
-A killed process keeps the page cache, so these runs do not test a power loss. They also leave out clock steps, full disks, trade keys,
+A killed process keeps the page cache, so these runs do not test a power loss. They also leave out clock steps, full disks, pruning, trade keys,
 subaccounts and liquidations of the traders. Separate scripts found no fault in a rolling upgrade with a kill of all validators around the activation,
 in restores of 110,000 orders and evicted deposit ids, or in leverage limits under a trade key.
 
