@@ -155,6 +155,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [load-generator](load-generator.md) | The generator is open-loop, keeps no state between runs, and moves its prices. | Current. [A moving market](load-generator.md#a-moving-market) replaced the static prices of the first section as the default |
 | [cluster-runs](cluster-runs.md) | What 100 validators showed of each build of release 0.3.0. | Current |
 | [cluster-runs-0.5.0](cluster-runs-0.5.0.md) | What 100 validators showed of each build of release 0.5.0. | Current |
+| [performance-0.3.0](performance-0.3.0.md) | The figures of release 0.3.0, with cases that were not repeated. | Superseded |
 | [vector-signer](vector-signer.md) | The load generator signs with vector instructions. | Current |
 | [baseline](baseline.md) | The first measurements on 100 validators. | Superseded by [responsive-rounds](responsive-rounds.md) |
 | [api-baseline](api-baseline.md) | The first measurements of queries and streams. | Partly superseded by [responsive-rounds](responsive-rounds.md) and [gateway-cost](gateway-cost.md) |

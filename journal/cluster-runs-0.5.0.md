@@ -81,6 +81,41 @@ Its preload took 52 to 54 s against 30 to 32, which is not profiled.
 ddf353bc ran on 100 validators at 5,000 orders/s with sessions, through a 20% price drop, a partition into halves for 10 s, a power loss on 33 validators, and one on all 100. The checker read the disks before the restart.
 Its 17 exercised promises held; streams, rejoin times and market data were not recorded. Every block that a client had heard was on all 100 disks, and commits resumed within 0.45 s of each heal.
 
+## Where the time goes
+
+These traced runs of 20 s preceded paced proposals. Every machine had AVX-512, and other tenants took 0.2 to 0.8 vCPUs of the median one.
+
+| Network and flow | p50 / p99, ms | Finding |
+|---|---|---|
+| Four sites, plain, BBR | 551 / 862 | 476 / 642 at the entry validator. The simulator had been compared without the client's round trip, so the loss to real TCP was a wrong guess |
+| The same, CUBIC everywhere without slow start after idle | 553 / 922 | No gain |
+| The same, sessions | 581 / 866 | The two busiest validators used relays; see [session-resends](session-resends.md) |
+| 33 silent and already demoted, honest endpoints only | Plain 905 / 1,272; sessions 855 / 1,221 | All committed |
+| One site | Plain 44 / 400; sessions 45 / 182 | The tails are single gaps of 423 and 208 ms |
+
+On machines without AVX-512, 200,000 plain orders/s were offered once to each of three set-ups. Sharing checks from 160,000 requests/s committed 157,000 a second, not sharing by rate 193,000, and 0.4.0 200,000.
+The threshold is now 300,000. That default was not run on such machines, and the gap to 0.4.0 is unexplained. With sessions the two settings committed 166,000 and 148,000, at a p99 of 4 to 7 s.
+
+## The release's runs
+
+[performance.md](../docs/performance.md) has them. The four sites ran the build before "storage: derive a reported commit whose parent only the snapshot holds", and the rest that commit.
+Two runs on one site were discarded because a script offered a second load beside them. The committed quantiles of the 300 validators, and their run with sessions, were lost with the load machine.
+
+On one site, traces of 0.4.0 and of this release with sessions give rounds of 6.6 and 7.3 ms, and 34.4 and 38.6 ms at the entry validator. No single stage explains it: each hop is about 0.2 ms longer,
+and a request waits 2.7 instead of 1.2 ms to be sent. In the three alternating pairs the gap at p50 was larger, 14 to 20 ms.
+
+## The release's fault checks
+
+Both ran 100 validators at 3,000 orders/s with sessions and 20,000 resting orders, with recorded streams. Each had a 20% price drop, a market listing, a partition into halves and a power loss on all machines, after which the checker read the disks.
+The 19 exercised promises held in both; market data was not recorded.
+
+| Network | Further faults | Checked results | Longest resume; rejoin | Copies of each reported block |
+|---|---|---|---|---|
+| Four sites, 110 s | A power loss on the second site's 33 validators | 287,815 | 1.6 s; 2.1 s | 100 |
+| One site, 75 s | 33 accomplices with every behavior but silence | 168,830 | 3.1 s; 2.4 s | All 67 honest disks |
+
+The liars slowed the chain to 1.9 blocks/s and a p50 of 1.8 s, the outages included.
+
 ## One machine
 
 These are three alternating runs on 32 cores, of 0.4.0 and 1a670416, which precedes the hashed price levels. The host's other tenants delayed the runs by 27 to 394 CPU seconds each.
