@@ -22,6 +22,7 @@ from tools.checker.native import FIELD_ORDER, GROUP_ORDER, verify_cofactored_sig
 from tools.checker.proofs import Chain
 from tools.checker.replay import summarize_chain
 from tools.checker.schema import VARIANTS
+from tools.checker.summary import Summary
 
 ACCOUNT_COUNT = 14
 MARKET_COUNT = 3
@@ -161,6 +162,26 @@ class RandomTrader:
                 self.send_request(owner, actions, None, nonce)
 
 
+def trade_at_moving_prices(trader: RandomTrader, weights: dict[str, int]) -> None:
+    """Sends 600 requests, whose action types have the relative frequencies `weights`."""
+    owners, choice, observer = trader.owners, trader.random.choice, trader.localnet.validators[0]
+    for index in range(600):
+        if index % 15 == 0:
+            trader.prices = [price * choice((97, 99, 101, 103)) // 100 for price in trader.prices]
+            for key in trader.oracle_keys:
+                trader.send_request(key, [trader.make_action("UpdateOraclePrices")])
+            observer.wait_until_ready(observer.get_committed_height() + 1)
+        names, owner = trader.random.choices(list(weights), list(weights.values()), k=6), choice(owners)
+        trader.send_request(choice((owner, owner, *trader.trade_keys)), list(map(trader.make_action, names)), owner)
+
+
+def assert_model_agrees(trader: RandomTrader) -> Summary:
+    urls = [validator.api_url for validator in trader.localnet.validators]
+    summary = summarize_chain(Cluster(trader.chain, urls, set()), 2)
+    assert dict(summary.examples) == {}
+    return summary
+
+
 def test_model_agrees_on_random_actions(start_localnet: Callable[..., Localnet], tmp_path: Path) -> None:
     parameters_file = tmp_path / "parameters.json"
     exchange = {
@@ -179,8 +200,7 @@ def test_model_agrees_on_random_actions(start_localnet: Callable[..., Localnet],
         trader.run_round()
         observer.wait_until_ready(observer.get_committed_height() + 1)
 
-    summary = summarize_chain(Cluster(trader.chain, [validator.api_url for validator in localnet.validators], set()), 2)
-    assert dict(summary.examples) == {}
+    summary = assert_model_agrees(trader)
     assert summary.counters["chain_fills"] > 0
     assert summary.counters["chain_liquidations"] > 0
 
@@ -207,8 +227,7 @@ def test_model_agrees_on_changes_of_markets(start_localnet: Callable[..., Localn
         if index % 5 == 4:
             operators.apply_change(draw_change(trader.random, [f"M{market}-PERP" for market in range(MARKET_COUNT)]))
 
-    summary = summarize_chain(Cluster(trader.chain, [validator.api_url for validator in localnet.validators], set()), 2)
-    assert dict(summary.examples) == {}
+    summary = assert_model_agrees(trader)
     assert summary.counters["chain_fills"] > 0
 
 
@@ -237,8 +256,7 @@ def test_model_agrees_on_closes_and_loss_budgets(start_localnet: Callable[..., L
         owner = choice(owners)
         trader.send_request(choice((owner, *trader.trade_keys)), actions, owner)
 
-    summary = summarize_chain(Cluster(trader.chain, [validator.api_url for validator in localnet.validators], set()), 2)
-    assert dict(summary.examples) == {}
+    summary = assert_model_agrees(trader)
     assert summary.counters["chain_fills"] > 100
 
 
@@ -247,25 +265,17 @@ def test_model_agrees_on_trigger_orders(start_localnet: Callable[..., Localnet],
     limits = {"max_orders": 300, "max_matches_per_order": 2, "max_liquidation_steps_per_second": 200}
     parameters_file.write_text(json.dumps({"exchange": {"limits": limits, "resource_prices": RESOURCE_PRICES}}))
     localnet = start_localnet("--parameters", parameters_file, market_count=MARKET_COUNT)
-    trader, observer = RandomTrader(localnet, seed=1), localnet.validators[0]
-    owners, choice = trader.owners, trader.random.choice
+    trader = RandomTrader(localnet, seed=1)
+    owners = trader.owners
     del trader.trade_keys[1:]
     deposits = [{"type": "Deposit", "recipient": bytes(key.verify_key), "amount": 2_000_000} for key in owners]
     trader.send_request(trader.bridge_key, deposits)
     weights = {"PlaceOrder": 20, "PlaceBracketOrder": 30, "PlaceTriggerOrder": 20, "ReplaceOrder": 8, "CancelOrder": 8}
     weights |= {"CancelTriggerOrder": 8, "CancelAll": 1, "ScheduleCancelAll": 1, "AddTradeKey": 1, "WithdrawTo": 1}
     weights |= {"CancelAllInMarket": 1, "SetTradeKeyLossLimit": 2}
-    for index in range(600):
-        if index % 15 == 0:
-            trader.prices = [price * choice((97, 99, 101, 103)) // 100 for price in trader.prices]
-            for key in trader.oracle_keys:
-                trader.send_request(key, [trader.make_action("UpdateOraclePrices")])
-            observer.wait_until_ready(observer.get_committed_height() + 1)
-        names, owner = trader.random.choices(list(weights), list(weights.values()), k=6), choice(owners)
-        trader.send_request(choice((owner, owner, *trader.trade_keys)), list(map(trader.make_action, names)), owner)
+    trade_at_moving_prices(trader, weights)
 
-    summary = summarize_chain(Cluster(trader.chain, [validator.api_url for validator in localnet.validators], set()), 2)
-    assert dict(summary.examples) == {}
+    summary = assert_model_agrees(trader)
     assert summary.counters["chain_fired_trigger_orders"] > 0
 
 
@@ -299,8 +309,7 @@ def test_model_agrees_on_subaccounts(start_localnet: Callable[..., Localnet], tm
         ]
         trader.send_request(choice((*[parent] * 4, choice(parents), *trader.trade_keys)), actions, draw_account(parent))
 
-    summary = summarize_chain(Cluster(trader.chain, [validator.api_url for validator in localnet.validators], set()), 2)
-    assert dict(summary.examples) == {}
+    summary = assert_model_agrees(trader)
     assert summary.counters["chain_accounts"] == 3 * len(parents)
     assert summary.counters["chain_fills"] > 0
 
@@ -310,8 +319,8 @@ def test_model_agrees_on_leverage_limits(start_localnet: Callable[..., Localnet]
     exchange = {"limits": {"max_accounts": 20}, "resource_prices": RESOURCE_PRICES}
     parameters_file.write_text(json.dumps({"exchange": exchange}))
     localnet = start_localnet("--parameters", parameters_file, market_count=MARKET_COUNT)
-    trader, observer = RandomTrader(localnet, seed=1), localnet.validators[0]
-    owners, choice = trader.owners, trader.random.choice
+    trader = RandomTrader(localnet, seed=1)
+    owners = trader.owners
     del trader.trade_keys[1:]
     deposits = [{"type": "Deposit", "recipient": bytes(key.verify_key), "amount": 3_000_000} for key in owners]
     trader.send_request(trader.bridge_key, deposits)
@@ -323,18 +332,11 @@ def test_model_agrees_on_leverage_limits(start_localnet: Callable[..., Localnet]
         "AddTradeKey": 1,
         "Withdraw": 1,
     }
-    for index in range(600):
-        if index % 15 == 0:
-            trader.prices = [price * choice((97, 99, 101, 103)) // 100 for price in trader.prices]
-            for key in trader.oracle_keys:
-                trader.send_request(key, [trader.make_action("UpdateOraclePrices")])
-            observer.wait_until_ready(observer.get_committed_height() + 1)
-        names, owner = trader.random.choices(list(weights), list(weights.values()), k=6), choice(owners)
-        trader.send_request(choice((owner, owner, *trader.trade_keys)), list(map(trader.make_action, names)), owner)
+    trade_at_moving_prices(trader, weights)
 
-    summary = summarize_chain(Cluster(trader.chain, [validator.api_url for validator in localnet.validators], set()), 2)
-    assert dict(summary.examples) == {}
+    summary = assert_model_agrees(trader)
     assert summary.counters["chain_fills"] > 0
+    observer = localnet.validators[0]
     assert any(observer.fetch_json(f"/v1/accounts/{bytes(key.verify_key).hex()}")["leverage_limits"] for key in owners)
 
 
@@ -365,8 +367,7 @@ def test_model_agrees_on_reordered_sessions_of_several_keys(
         actions.append({"type": "Sequence", "number": number, "after": choice((0, 0, number // 2))})
         trader.send_request(choice((owner, owner, *trader.trade_keys)), actions, owner, choice((0, 0, 0, index)))
 
-    summary = summarize_chain(Cluster(trader.chain, [validator.api_url for validator in localnet.validators], set()), 2)
-    assert dict(summary.examples) == {}
+    assert_model_agrees(trader)
     assert observer.fetch_json("/v1/status")["totals"]["last_order_id"] > 0
 
 
@@ -396,8 +397,7 @@ def test_model_agrees_on_requotes_while_cancelled_orders_await_removal(
             actions = [trader.make_action(choice(("CancelAll", "CancelAllInMarket"))) | fields]
         trader.send_request(choice((owner, *trade_keys)), actions, owner)
 
-    summary = summarize_chain(Cluster(trader.chain, [validator.api_url for validator in localnet.validators], set()), 2)
-    assert dict(summary.examples) == {}
+    assert_model_agrees(trader)
     assert observer.fetch_json("/v1/status")["totals"]["last_order_id"] > 0
 
 
