@@ -163,6 +163,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [batch-scheduling](batch-scheduling.md) | An oversubscribed localnet runs without thread priorities, and stays on the inline route. | Current |
 | [benchmark-client-flow](benchmark-client-flow.md) | The benchmarks send what clients send. | Current |
 | [release-0.4.0-cost](release-0.4.0-cost.md) | Release 0.4.0 against 0.3.0. | Current |
+| [release-0.5.0-checks](release-0.5.0-checks.md) | Old bug reproductions, chains and programs against release 0.5.0. | Current |
 
 ## Bugs
 
