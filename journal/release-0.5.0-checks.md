@@ -26,7 +26,7 @@ session's unanswered requests, `copied_batches_cause_refusals`, which is a [know
 **One term of junk.** `invalid_requests_fill_disk` passed 4 of 4 runs on 0.4.0, which looked like a weaker budget. A time series shows that both releases
 commit exactly one term of the faulty leader, about 170 kB, and nothing more: after 40 s the history has 442 kB on 0.4.0 and 433 to 438 kB on 0.5.0.
 The script ignores the first 3 s, and extrapolates the rest to a day. On 0.4.0 that term came within 2.3 s, and on 0.5.0 after 0.25 or 5.25 s. Why it
-comes later in some runs was not traced.
+comes later in some runs was not traced. Six later alternating pairs show that it is no regression: 0.4.0 failed four and 0.5.0 two, with the same two sizes.
 
 **A `height` in an error.** An independent soak test took every answer with a `height` for a success, and crashed on `not_found`.
 Removing the member would have kept such programs working. It stays, because "does not exist" is only true at a height, and a
@@ -34,6 +34,11 @@ client compares that with the heights that it has seen. The changelog has the st
 
 **libfaketime** hangs `furrow --version` of 0.4.0 and 0.5.0 alike, with a report of recursive calls to `clock_gettime`. The same
 objects run when they are linked without jemalloc, so the two scripts that step the clocks used that binary.
+
+## Planted bugs
+
+77 of the 82 were caught by their listed detectors. The other five listed seed ranges that no longer reach them. With 5 to 10 times the seeds and 25 s each, the simulator found only `proposal_after_a_vote`, at seed 1342.
+Existing unit tests fail for all five, and are now their detectors. So the simulator alone would miss `early_timer_ends_the_term`, `fetch_from_one_peer_at_a_time`, `no_vote_on_a_committed_parent` and `only_a_commit_frees_pinned_blocks`.
 
 ## Upgrades under load
 
