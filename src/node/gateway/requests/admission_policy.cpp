@@ -32,6 +32,14 @@ bool is_small_client(const Share& share, std::size_t tracked_count) {
   return share.can_acquire(Resource::tracked_requests, 1, tracked_count + unit_count);
 }
 
+// Under rules version 4, these high bytes of a nonce ordered an account's requests. A program that still relies on that
+// must not trade without it.
+bool has_obsolete_nonce_tag(const exchange::RequestBody& body) {
+  const std::uint64_t tag = body.nonce >> 56U;
+  return (tag == 0xC5 || tag == 0xC6) && exchange::find_sequence(body) == nullptr &&
+         !std::ranges::all_of(body.actions, exchange::is_system_action);
+}
+
 RefusedFrame describe_refusal(const exchange::RequestAdmission& verdict) {
   if (verdict.refusal == exchange::RejectReason::unauthorized) {
     return make_refusal(ErrorCode::unknown_account,
@@ -57,11 +65,18 @@ RequestPriority get_max_priority(const exchange::ExchangeConfig& config, const e
 
 RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::admit_request(const Submission& submission,
                                                                                     Instant now) {
-  if (const auto code = check_node_and_expiry(submission, now)) return make_refusal(*code);
-  remove_expired_entries(now.monotonic);
-  const exchange::RequestAdmission verdict = check_account(submission.body, now.unix_ms);
   const bool is_stale = environment_.is_state_stale(now);
-  if (std::optional<RefusedFrame> refusal = find_state_refusal(submission.body, verdict); refusal && !is_stale) {
+  std::optional<RefusedFrame> refusal = find_request_refusal(submission.body, now.unix_ms);
+  // A client takes that refusal for "did not execute", which a stale state cannot tell.
+  if (refusal && is_stale) return make_refusal(find_node_refusal(submission, now).value_or(ErrorCode::syncing));
+  exchange::RequestAdmission verdict;
+  if (!refusal) {
+    if (const auto code = find_node_refusal(submission, now)) return make_refusal(*code);
+    remove_expired_entries(now.monotonic);
+    verdict = check_account(submission.body, now.unix_ms);
+    if (!is_stale) refusal = find_state_refusal(submission.body, verdict);
+  }
+  if (refusal) {
     if (environment_.get_committed_height() < submission.chain_height) return std::optional<Admission>{};
     return *std::move(refusal);
   }
@@ -83,11 +98,21 @@ RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::admit_requ
   return charge_sender(submission, verdict, now.monotonic);
 }
 
-std::optional<ErrorCode> AdmissionPolicy::check_node_and_expiry(const Submission& submission, Instant now) const {
+std::optional<RefusedFrame> AdmissionPolicy::find_request_refusal(const exchange::RequestBody& body,
+                                                                  UnixTimeMs now_ms) const {
+  if (has_obsolete_nonce_tag(body)) {
+    return make_refusal(ErrorCode::malformed,
+                        fmt::format("the nonce tag 0x{:X} no longer orders requests; upgrade the client, end the "
+                                    "request with a sequence action, or use another high byte",
+                                    body.nonce >> 56U));
+  }
   const Genesis& genesis = environment_.get_genesis();
-  const UnixTimeMs expiry_ms = submission.body.expiry_ms;
-  if (expiry_ms - now.unix_ms < genesis.block_interval_ms) return ErrorCode::expiry_too_soon;
-  if (is_expiry_too_late(genesis, expiry_ms, now.unix_ms)) return ErrorCode::expiry_too_late;
+  if (body.expiry_ms - now_ms < genesis.block_interval_ms) return make_refusal(ErrorCode::expiry_too_soon);
+  if (is_expiry_too_late(genesis, body.expiry_ms, now_ms)) return make_refusal(ErrorCode::expiry_too_late);
+  return std::nullopt;
+}
+
+std::optional<ErrorCode> AdmissionPolicy::find_node_refusal(const Submission& submission, Instant now) const {
   // A nearly full disk still admits the higher priorities.
   if (const auto refusal = environment_.get_order_refusal(now); refusal && refusal != ErrorCode::disk_full)
     return refusal;

@@ -10,7 +10,8 @@ namespace furrow::gateway {
 //
 // Only a state that includes every commit known at the request's arrival can tell that. If the state is a little
 // behind, the decision waits for it. If it is stale, the request is admitted optimistically, and counts against its
-// client's share of a budget until it executes. For the I/O thread only.
+// client's share of a budget until it executes. So no refusal that blames the request comes from a state that may lack
+// its execution. For the I/O thread only.
 class AdmissionPolicy {
   // What one account, or one key without an account, has sent through this node.
   struct SenderLoad {
@@ -76,7 +77,10 @@ class AdmissionPolicy {
   // Returns the amount that has the same share of kMinOptimisticBytes as `size_bytes` has of the present budget. A
   // budget that shrinks then leaves each reservation's share as it was.
   [[nodiscard]] std::size_t scale_optimistic_bytes(std::size_t size_bytes) const;
-  [[nodiscard]] std::optional<ErrorCode> check_node_and_expiry(const Submission& submission, Instant now) const;
+  // The refusals that hold in every state, unless the request has executed.
+  [[nodiscard]] std::optional<RefusedFrame> find_request_refusal(const exchange::RequestBody& body,
+                                                                 UnixTimeMs now_ms) const;
+  [[nodiscard]] std::optional<ErrorCode> find_node_refusal(const Submission& submission, Instant now) const;
   // The refusals that only a current state justifies.
   [[nodiscard]] std::optional<RefusedFrame> find_state_refusal(const exchange::RequestBody& body,
                                                                const exchange::RequestAdmission& verdict) const;

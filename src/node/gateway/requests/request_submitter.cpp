@@ -78,18 +78,21 @@ void RequestSubmitter::admit_submissions(std::span<Submission> submissions, Inst
 std::optional<SubmitRequests::Entry> RequestSubmitter::admit_submission(Submission& submission, Instant now,
                                                                         ClientReplies& replies) {
   const RequestId& request_id = submission.request.id;
+  const auto charge_invalid_input = [&] {
+    submission.client->get_share()->charge_invalid_input(submission.request.bytes.size(), now.monotonic);
+  };
   const auto refuse_request = [&](RefusedFrame refusal) {
-    if (refusal.code == ErrorCode::invalid_signature || refusal.code == ErrorCode::unknown_account) {
-      submission.client->get_share()->charge_invalid_input(submission.request.bytes.size(), now.monotonic);
-    }
-    if (refusal.code == ErrorCode::invalid_signature) {
-      replies.add_refusal(request_id, std::move(refusal));
-    } else {
-      tracker_.answer_unless_committed(submission.client, request_id, std::move(refusal), replies);
-    }
+    if (refusal.code == ErrorCode::unknown_account || refusal.code == ErrorCode::malformed) charge_invalid_input();
+    tracker_.answer_unless_committed(submission.client, request_id, std::move(refusal), replies);
     return std::nullopt;
   };
-  if (submission.is_signature_valid == false) return refuse_request(make_refusal(ErrorCode::invalid_signature));
+  // The id does not cover the signature, so a copy with a valid one may have executed.
+  if (submission.is_signature_valid == false) {
+    charge_invalid_input();
+    if (!tracker_.try_answer_decided(submission, now.unix_ms, replies))
+      replies.add_refusal(request_id, make_refusal(ErrorCode::invalid_signature));
+    return std::nullopt;
+  }
   if (environment_.is_starting(now) && try_defer_submission(submission)) return std::nullopt;
   if (!environment_.is_open()) return refuse_request(make_refusal(ErrorCode::recovering));
   if (tracker_.try_answer_resend(submission, now.unix_ms, replies)) return std::nullopt;

@@ -31,7 +31,9 @@ class RequestTracker {
   // Reports the present status, or refuses if this node cannot establish that the request is still undecided.
   void report_status(const SharedClient& client, const RequestId& request_id, UnixTimeMs now_ms);
 
-  // If the request is decided or this node's mempool may hold it, arranges its answer and returns true.
+  // If the request is decided, arranges its answer and returns true.
+  [[nodiscard]] bool try_answer_decided(const Submission& submission, UnixTimeMs now_ms, ClientReplies& replies);
+  // The same, also if this node's mempool may hold the request.
   [[nodiscard]] bool try_answer_resend(const Submission& submission, UnixTimeMs now_ms, ClientReplies& replies);
   // The request goes to the mempool, whose answer handle_admission() brings.
   void add_submission(const Submission& submission, AdmissionPolicy::Charge charge);
