@@ -19,8 +19,8 @@ Accounts::Accounts(state::Store& store, const ExchangeLimits& limits, const Seed
       accounts_{store, limits.max_accounts, kAccountTable.first_page},
       owner_keys_{store, limits.max_accounts, hasher},
       trade_keys_{store, limits.max_accounts, kTradeKeyTable.first_page},
-      owner_index_{store, limits.max_accounts},
-      trade_key_index_{store, limits.max_accounts},
+      owner_index_{store, limits.max_accounts, hasher},
+      trade_key_index_{store, limits.max_accounts, hasher},
       trade_keys_by_account_{store, count_account_trees(limits.max_accounts), limits.max_accounts},
       deadline_queue_{store, 1, limits.max_accounts} {}
 

@@ -62,7 +62,7 @@ class BookCopier {
     std::size_t level_count = 0;
     std::uint32_t visit_budget = kMaxOrderVisitsPerSide;
     books_.visit_levels({market, side, books_.get_best_level(market, side).price}, [&](const Books::Level& level) {
-      BookLevelRecord record{level.quantity, level.price, level.order_count};
+      BookLevelRecord record{level.get_quantity(), level.price, level.order_count};
       if (has_pending_cancels_ && !try_subtract_cancelled_orders(level, record, visit_budget)) copy.is_exact = false;
       if (record.order_count != 0) copy.levels[level_count++] = record;
       return level_count < copy.levels.size();

@@ -19,7 +19,7 @@ std::vector<Books::Level> compute_levels(const HashedPool<Order>& orders, std::s
       if (levels.empty() || levels.back().price != order.price) {
         levels.push_back({.price = order.price, .first_order = entry.get_slot()});
       }
-      levels.back().quantity.value += order.resting_lots;
+      levels.back().add_quantity(order.get_resting_quantity());
       ++levels.back().order_count;
       levels.back().last_order = entry.get_slot();
     }
@@ -36,10 +36,11 @@ Books::Books(state::Store& store, const ExchangeConfig& config, const state::Der
       levels_{store, get_order_capacity(config.limits)},
       links_{links},
       best_levels_{store, 2 * kMaxMarketCount},
-      level_index_{store, get_order_capacity(config.limits)},
+      level_index_{store, get_order_capacity(config.limits), hasher},
       ranks_{store, 2 * kMaxMarketCount, get_order_capacity(config.limits), hasher} {}
 
-Slot Books::add_level(Key key, const Level& level) {
+Slot Books::add_level(Key key, Level level) {
+  level.side_index = key.set_index;
   const Slot slot = levels_.add_record(level);
   levels_.prefetch_next_allocation();
   level_index_.insert_slot(hash_key(key), slot);
@@ -63,7 +64,7 @@ void Books::append_order(Slot order, MarketId market, Side side, Price price, Qu
   links.next_order = kNoSlot;
   links.level = level_slot;
   level.last_order = order;
-  level.quantity.value += quantity.value;
+  level.add_quantity(quantity);
   ++level.order_count;
 }
 
@@ -80,7 +81,7 @@ void Books::remove_order(Slot order, MarketId market, Side side, Quantity quanti
     if (best_levels_.get(key.set_index) == level_slot) update_best_level(key);
     return;
   }
-  level.quantity.value -= quantity.value;
+  level.subtract_quantity(quantity);
   (previous_order == kNoSlot ? level.first_order : links_.mutate(previous_order).next_order) = next_order;
   (next_order == kNoSlot ? level.last_order : links_.mutate(next_order).previous_order) = previous_order;
 }
@@ -99,7 +100,7 @@ std::vector<BookLevel> Books::list_levels(const state::View& view, MarketId mark
   visit_level_slots(view, {get_side_index(market, side), 0}, [&](Slot slot) {
     if (levels.size() == depth) return false;
     const Level& level = view.get(levels_, slot);
-    levels.push_back({level.price, level.quantity, level.order_count});
+    levels.push_back({level.price, level.get_quantity(), level.order_count});
     return true;
   });
   return levels;

@@ -28,12 +28,19 @@ struct LevelKey {
 class Books {
  public:
   struct Level {
-    Quantity quantity;
+    std::array<std::uint32_t, 2> quantity_words;  // The alignment of a Quantity would pad the record.
+    TreeIndex side_index;
     Price price;
     std::uint32_t order_count;
     Slot first_order;
     Slot last_order;
+
+    [[nodiscard]] Quantity get_quantity() const { return Quantity{std::bit_cast<std::uint64_t>(quantity_words)}; }
+    void add_quantity(Quantity quantity) { set_lots(get_quantity().value + quantity.value); }
+    void subtract_quantity(Quantity quantity) { set_lots(get_quantity().value - quantity.value); }
+    void set_lots(std::uint64_t lots) { quantity_words = std::bit_cast<decltype(quantity_words)>(lots); }
   };
+  static_assert(state::DerivedTable<Level>::kUnitSize == state::kCacheLineSize);
 
   Books(state::Store& store, const ExchangeConfig& config, const state::DerivedTable<OrderLinks>& links,
         const SeededHasher& hasher);
@@ -41,7 +48,7 @@ class Books {
   // Adds `order` to the end of its level's queue.
   void append_order(Slot order, MarketId market, Side side, Price price, Quantity quantity);
   void reduce_order(Slot order, Quantity reduction) {
-    levels_.mutate(links_.get(order).level).quantity.value -= reduction.value;
+    levels_.mutate(links_.get(order).level).subtract_quantity(reduction);
   }
   void remove_order(Slot order, MarketId market, Side side, Quantity quantity);
 
@@ -92,29 +99,25 @@ class Books {
 
  private:
   using Key = RankSets::Key;
-  static constexpr std::uint32_t kSideMultiplier = 0x9E37'79B1;  // Odd.
-  static_assert(2 * kMaxMarketCount <= 1U << HashIndex::kHashBitCount);
 
   [[nodiscard]] static Key make_key(const LevelKey& key) {
     return {get_side_index(key.market, key.side), get_price_rank(key.side, key.price)};
   }
-  // A level does not store its side. The hashes of one rank differ in their low bits for all sides, which identifies
-  // it.
-  [[nodiscard]] std::uint32_t hash_key(Key key) const {
-    return hasher_.hash_pair(key.rank, 0) ^ (key.set_index * kSideMultiplier);
-  }
+  [[nodiscard]] std::uint32_t hash_key(Key key) const { return hasher_.hash_pair(key.set_index, key.rank); }
   template <typename Source>
   [[nodiscard]] Slot find_level(const Source& source, Key key) const {
     const std::uint32_t price = get_price_rank(static_cast<Side>(key.set_index % 2), Price{key.rank});
-    return level_index_.find_slot(source, hash_key(key),
-                                  [&](Slot slot) { return source.get(levels_, slot).price.value == price; });
+    return level_index_.find_slot(source, hash_key(key), [&](Slot slot) {
+      const Level& level = source.get(levels_, slot);
+      return level.side_index == key.set_index && level.price.value == price;
+    });
   }
   template <typename Source, typename Visitor>
   void visit_level_slots(const Source& source, Key first_key, const Visitor& visit) const {
     ranks_.visit_ranks(source, first_key,
                        [&](std::uint32_t rank) { return visit(find_level(source, {first_key.set_index, rank})); });
   }
-  Slot add_level(Key key, const Level& level);
+  Slot add_level(Key key, Level level);
   // No level precedes `first_key`.
   void update_best_level(Key first_key);
   // Returns the slots of the levels.

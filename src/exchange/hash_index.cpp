@@ -6,8 +6,9 @@
 
 namespace furrow::exchange {
 
-HashIndex::HashIndex(state::Store& store, std::uint32_t max_slot_count)
-    : header_{store, 1},
+HashIndex::HashIndex(state::Store& store, std::uint32_t max_slot_count, const SeededHasher& hasher)
+    : used_hash_bits_{static_cast<std::uint32_t>(hasher.get_mask())},
+      header_{store, 1},
       buckets_{store, compute_last_bucket(max_slot_count) + 1},
       overflow_buckets_{store, max_slot_count / (kBucketSize - 1)} {
   FURROW_ASSERT(max_slot_count <= kSlotMask, "max_slot_count={} exceeds {}", max_slot_count, kSlotMask);
@@ -37,10 +38,11 @@ void HashIndex::insert_slot(std::uint32_t hash, Slot slot) {
     buckets_.prefetch_for_write(header.last_bucket + 1);
     buckets_.prefetch_for_write(header.last_bucket + 1 - std::bit_floor(header.last_bucket + 1));
   }
-  push_entry({hash, slot});
+  push_entry({hash & used_hash_bits_, slot});
 }
 
 void HashIndex::erase_slot(std::uint32_t hash, Slot slot) {
+  hash &= used_hash_bits_;
   --header_.mutate(0).slot_count;
   const std::uint32_t bucket_index = get_bucket_index(kNewestLayer, hash);
   Bucket& bucket = buckets_.mutate(bucket_index);

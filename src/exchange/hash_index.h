@@ -16,7 +16,13 @@ namespace furrow::exchange {
 // Keyed hash functions for HashIndex. They resist flooding only while the seed is secret.
 class SeededHasher {
  public:
-  explicit SeededHasher(std::uint64_t seed) { std::ranges::generate(secrets_, std::mt19937_64{seed}); }
+  // See DerivedStateOptions for `bit_count`.
+  explicit SeededHasher(std::uint64_t seed, unsigned bit_count = 64) : mask_{UINT64_MAX >> (64 - bit_count)} {
+    std::ranges::generate(secrets_, std::mt19937_64{seed});
+  }
+
+  // An index applies this mask last, so that it also shortens a hash that its owner has combined with other values.
+  [[nodiscard]] std::uint64_t get_mask() const { return mask_; }
 
   [[nodiscard]] std::uint32_t hash_key(const PublicKey& key) const {
     const auto words = std::bit_cast<std::array<std::uint64_t, 4>>(key.bytes);
@@ -43,6 +49,7 @@ class SeededHasher {
   }
 
   std::array<std::uint64_t, 4> secrets_{};
+  std::uint64_t mask_;
 };
 
 // Unlike operator==, this never compiles to a library call.
@@ -61,7 +68,7 @@ class HashIndex {
   // The index distinguishes hashes by this many low bits.
   static constexpr unsigned kHashBitCount = 29;
 
-  HashIndex(state::Store& store, std::uint32_t max_slot_count);
+  HashIndex(state::Store& store, std::uint32_t max_slot_count, const SeededHasher& hasher);
 
   // Fills an empty index. enumerate(add) calls add(hash, slot) for each of `slot_count` slots.
   template <typename Enumerator>
@@ -76,7 +83,7 @@ class HashIndex {
     };
     enumerate([&](std::uint32_t hash, Slot slot) {
       prefetch_bucket(hash);
-      batch.push_back({hash, slot});
+      batch.push_back({hash & used_hash_bits_, slot});
       if (batch.size() == kPrefetchActionCount) push_batch();
     });
     push_batch();
@@ -86,9 +93,11 @@ class HashIndex {
   // `slot` is in the index and has `hash`.
   void erase_slot(std::uint32_t hash, Slot slot);
 
-  // Returns a slot with `hash` that satisfies is_match(slot), or kNoSlot.
+  // Returns a slot with `hash` that satisfies is_match(slot), or kNoSlot. Any two keys can have the same hash, so
+  // is_match() compares the whole key.
   template <typename Source, typename Predicate>
   [[nodiscard]] Slot find_slot(const Source& source, std::uint32_t hash, const Predicate& is_match) const {
+    hash &= used_hash_bits_;
     Slot overflow_slot = kNoSlot;
     do {
       const Bucket& bucket = overflow_slot == kNoSlot ? source.get(buckets_, get_bucket_index(source, hash))
@@ -192,6 +201,7 @@ class HashIndex {
   // Empties a bucket and its overflow buckets, and pushes their entries again, except that of `erased_slot`.
   void rehash_bucket(std::uint32_t bucket_index, Slot erased_slot);
 
+  std::uint32_t used_hash_bits_;
   state::DerivedTable<Header> header_;
   state::DerivedTable<Bucket> buckets_;
   DerivedPool<Bucket> overflow_buckets_;

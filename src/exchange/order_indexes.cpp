@@ -31,7 +31,7 @@ OrderIdIndex::OrderIdIndex(state::Store& store, const HashedPool<Order>& orders,
       ring_{store, ring_size_},
       resting_bits_{store, ring_size_ / kIdsPerWord},
       first_ring_id_{store, 1},
-      index_{store, get_order_capacity(limits)} {}
+      index_{store, get_order_capacity(limits), hasher} {}
 
 void OrderIdIndex::advance_ring(OrderId id) {
   const std::uint64_t new_first_id = ((id.value - ring_size_) | (kIdsPerWord - 1)) + 1;

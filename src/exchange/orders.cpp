@@ -19,7 +19,7 @@ Orders::Orders(state::Store& store, const ExchangeConfig& config, const SeededHa
       books_{store, config, links_, hasher},
       detached_orders_{store, config, links_, hasher},
       closing_order_index_{store, config.limits},
-      client_ids_{store, get_order_capacity(config.limits)},
+      client_ids_{store, get_order_capacity(config.limits), hasher},
       order_ids_{store, orders_, config.limits, hasher},
       account_orders_{store, orders_, links_, config.limits},
       expiry_queue_{store, orders_, links_, get_order_capacity(config.limits)} {}

@@ -44,7 +44,7 @@ PositionChange compute_change(const Position& old_position, const Trade& trade, 
 Positions::Positions(state::Store& store, const ExchangeConfig& config, const SeededHasher& hasher)
     : hasher_{hasher},
       positions_{store, get_position_capacity(config.limits), kPositionTable.first_page},
-      index_{store, get_position_capacity(config.limits)},
+      index_{store, get_position_capacity(config.limits), hasher},
       account_index_{store, count_account_trees(config.limits.max_accounts), get_position_capacity(config.limits)},
       links_{store, get_position_capacity(config.limits) + 1},
       last_slots_{store, 2 * kMaxMarketCount} {}

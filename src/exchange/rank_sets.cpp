@@ -6,7 +6,7 @@ RankSets::RankSets(state::Store& store, std::uint32_t set_count, std::uint32_t m
                    const SeededHasher& hasher)
     : hasher_{hasher},
       segments_{store, max_rank_count},
-      index_{store, max_rank_count},
+      index_{store, max_rank_count, hasher},
       tree_{store, set_count, max_rank_count} {}
 
 void RankSets::insert_rank(Key key) {

@@ -7,7 +7,7 @@ Sessions::Sessions(state::Store& store, const ExchangeLimits& limits, const Seed
       max_count_{limits.max_sessions},
       records_{store, get_capacity(limits)},
       creation_count_{store, 1},
-      index_{store, get_capacity(limits)},
+      index_{store, get_capacity(limits), hasher},
       expiry_queue_{store, 1, get_capacity(limits)},
       requeue_cursor_{store, 1},
       record_counts_{store, limits.max_accounts} {}

@@ -21,7 +21,7 @@ namespace furrow::exchange {
 // The configuration and the handles of all tables. Readers on other threads share the members that never change.
 // Their order defines the positions of the hashed tables that are not provable.
 struct State {
-  State(ExchangeConfig exchange_config, state::Store& store, const SeededHasher& hasher)
+  State(ExchangeConfig exchange_config, state::Store& store, const SeededHasher& hasher, bool verifies_caches)
       : config{std::move(exchange_config)},
         amounts{config},
         globals{store, 1, kGlobalsTable.first_page},
@@ -29,7 +29,7 @@ struct State {
         accounts{store, config.limits, hasher},
         orders{store, config, hasher},
         positions{store, config, hasher},
-        portfolios{store, config.limits, markets, positions, leverage_limits, work},
+        portfolios{store, config.limits, markets, positions, leverage_limits, work, verifies_caches},
         deposit_ids{store, config.limits.max_deposit_ids},
         book_headers{store, kBookHeaderTable.capacity, kBookHeaderTable.first_page},
         book_levels{store, kBookLevelTable.capacity, kBookLevelTable.first_page},

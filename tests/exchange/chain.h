@@ -28,8 +28,9 @@ inline const std::vector<PublicKey> kOracleKeys{make_key(1ULL << 41U), make_key(
 // An exchange with its store and state hasher.
 class Chain {
  public:
-  Chain(const ExchangeConfig& config, std::uint64_t hash_seed)
-      : config_{config}, exchange_{config, store_, hash_seed} {}
+  Chain(const ExchangeConfig& config, std::uint64_t hash_seed,
+        const DerivedStateOptions& options = {.verifies_caches = true})
+      : config_{config}, options_{options}, exchange_{config, store_, hash_seed, options} {}
 
   // Executes `block` in a new shadow layer. Omits MarketStreamAdvanced, which RandomProofTest checks.
   std::vector<Event> execute_block(const TestBlock& block);
@@ -51,6 +52,7 @@ class Chain {
   void execute_requests(const std::vector<RequestBody>& bodies, std::vector<Event>& events);
 
   ExchangeConfig config_;
+  DerivedStateOptions options_;
   state::Store store_;
   Exchange exchange_;
   state::StateHasher hasher_;

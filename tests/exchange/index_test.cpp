@@ -249,8 +249,8 @@ TEST(RankSetsTest, VisitsTheRanksOfAnOrderedSetFromAnyRank) {
 
 TEST(HashIndexTest, FindsExactlyTheInsertedSlotsDespiteEqualHashes) {
   state::Store store;
-  HashIndex index{store, kMaxEntryCount};
   const SeededHasher hasher{1};
+  HashIndex index{store, kMaxEntryCount, hasher};
   const auto hash_slot = [&](Slot slot) { return hasher.hash_sequence_number(slot / 2); };
   store.open_layer();
   for (Slot slot = 1; slot <= kMaxEntryCount; ++slot) index.insert_slot(hash_slot(slot), slot);
@@ -265,8 +265,8 @@ TEST(HashIndexTest, FindsExactlyTheInsertedSlotsDespiteEqualHashes) {
 TEST(HashIndexTest, DistinguishesHashesThatDifferInOneBitAtEverySize) {
   constexpr std::uint32_t kHash = 0x1234'5678;
   state::Store store;
-  HashIndex index{store, kMaxEntryCount};
   const SeededHasher hasher{1};
+  HashIndex index{store, kMaxEntryCount, hasher};
   store.open_layer();
   index.insert_slot(kHash, 1);
   const auto is_first_slot = [](Slot slot) { return slot == 1; };

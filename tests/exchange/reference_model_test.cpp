@@ -104,16 +104,17 @@ class EventConsumer {
   std::map<AccountId, std::uint64_t> sequences_;
 };
 
-// Runs one seed on three implementations: the model; a chain on 1 to 8 threads that discards forks; and a replica that
-// executes only the committed blocks and is sometimes restored from a snapshot.
+// Runs one seed on three implementations: the model; a chain with colliding hashes that discards forks; and a replica
+// that executes only the committed blocks and is sometimes restored from a snapshot.
 template <typename Flow>
 class DifferentialRun {
  public:
   DifferentialRun(std::uint64_t seed, Flow flow)
       : flow_{std::move(flow)},
         committed_model_{flow_.get_config()},
-        chain_{flow_.get_config(), seed},
-        replica_{std::make_unique<Chain>(flow_.get_config(), seed + 1)} {}
+        chain_{flow_.get_config(), seed, kCheckedDerivedState},
+        replica_{std::make_unique<Chain>(flow_.get_config(), seed + 1,
+                                         seed % 2 == 0 ? kCheckedDerivedState : DerivedStateOptions{})} {}
 
   // Returns the committed events.
   std::vector<Event> run_blocks() {

@@ -25,7 +25,7 @@ BlockExecutor::BlockExecutor(const Genesis& genesis, exchange::Exchange& exchang
     : exchange_{exchange},
       filter_{filter},
       options_{std::move(options)},
-      order_{exchange, filter, hash_seed},
+      order_{exchange, filter, exchange::SeededHasher{hash_seed, options_.derived_state.hash_bit_count}},
       max_request_event_count_{kEventsPerBlockAction * genesis.max_block_actions},
       session_lifetime_ms_{genesis.max_request_lifetime_ms},
       admitter_{"admitter", options_.executor_runner->get_thread_count() > 2,

@@ -37,9 +37,9 @@ struct OrderedRequest {
 // Decides the order in which a block's requests execute. docs/execution.md states the rule.
 class BlockOrder {
  public:
-  // `hash_seed` is a local secret against hash flooding, and does not affect results.
-  BlockOrder(const exchange::Exchange& exchange, const ReplayFilter& filter, std::uint64_t hash_seed)
-      : exchange_{exchange}, filter_{filter}, hasher_{hash_seed} {}
+  // `hasher` has a local secret against hash flooding, and does not affect results.
+  BlockOrder(const exchange::Exchange& exchange, const ReplayFilter& filter, const exchange::SeededHasher& hasher)
+      : exchange_{exchange}, filter_{filter}, hasher_{hasher} {}
 
   // The exchange and the filter have begun the block and executed none of it. `output` then points into `input`, and
   // lacks the requests that an earlier block has executed. Superseded requests can remain, but move no other.

@@ -21,7 +21,7 @@ RequestLog::DigestPrefix get_digest_prefix(const RequestId& request_id) {
 // Multiply-shift hashing with a secret odd multiplier. A client can search for digests with chosen bits, but cannot
 // know which ones collide here.
 std::uint32_t RequestFinder::compute_fingerprint(const RequestLog::DigestPrefix& digest_prefix) const {
-  return static_cast<std::uint32_t>((digest_prefix[0] * hash_seed_) >> 32U);
+  return static_cast<std::uint32_t>(((digest_prefix[0] * hash_seed_) & hash_mask_) >> 32U);
 }
 
 std::optional<Height> RequestFinder::find_request_height(const state::View& view, const RequestId& request_id) const {
@@ -38,10 +38,10 @@ std::optional<Height> RequestFinder::find_request_height(const state::View& view
 }
 
 ReplayFilter::ReplayFilter(state::Store& store, std::uint32_t max_lifetime_ms, std::uint64_t hash_seed,
-                           std::uint32_t page_capacity)
+                           std::uint32_t page_capacity, unsigned hash_bit_count)
     : max_lifetime_ms_{max_lifetime_ms},
       finder_{RequestLog{store, max_lifetime_ms, page_capacity},
-              crypto::compute_sha256(encode(hash_seed)).get_prefix() | 1U} {}
+              crypto::compute_sha256(encode(hash_seed)).get_prefix() | 1U, hash_bit_count} {}
 
 void ReplayFilter::begin_block(Height height, UnixTimeMs time_ms) {
   const std::size_t previous_count = blocks_.empty() ? 0 : blocks_.back().insertions.size();

@@ -18,11 +18,13 @@ class RequestFinder {
 
  private:
   friend class ReplayFilter;
-  RequestFinder(const RequestLog& log, std::uint64_t hash_seed) : log_{log}, hash_seed_{hash_seed} {}
+  RequestFinder(const RequestLog& log, std::uint64_t hash_seed, unsigned hash_bit_count)
+      : log_{log}, hash_seed_{hash_seed}, hash_mask_{UINT64_MAX << (64 - hash_bit_count)} {}
   [[nodiscard]] std::uint32_t compute_fingerprint(const RequestLog::DigestPrefix& digest_prefix) const;
 
   RequestLog log_;
   std::uint64_t hash_seed_;
+  std::uint64_t hash_mask_;
   boost::container::flat_map<RequestLog::BucketNumber, PositionIndex> indexes_;
 };
 
@@ -32,9 +34,10 @@ class RequestFinder {
 // for each request; instead each uncommitted block lists its insertions, and a lookup confirms its hit in the log.
 class ReplayFilter {
  public:
-  // `hash_seed` is a local secret against hash flooding, and does not affect results.
+  // `hash_seed` is a local secret against hash flooding, and does not affect results. Nor does `hash_bit_count`; see
+  // exchange::DerivedStateOptions.
   ReplayFilter(state::Store& store, std::uint32_t max_lifetime_ms, std::uint64_t hash_seed,
-               std::uint32_t page_capacity = RequestLog::kDefaultPageCapacity);
+               std::uint32_t page_capacity = RequestLog::kDefaultPageCapacity, unsigned hash_bit_count = 64);
 
   // Each of these accompanies the store's open_layer(), discard_layer() or promote_layer().
   void begin_block(Height height, UnixTimeMs time_ms);

@@ -1,7 +1,7 @@
 // Three validators execute the same seeded chain and must compute equal headers, which cover the events and the state:
 //
 //   reference: one thread, no forks, never restored;
-//   parallel:  1 to 8 threads, small windows, discarded forks, and commits while a block is open;
+//   parallel:  1 to 8 threads, small windows, colliding hashes, discarded forks, and commits while a block is open;
 //   restored:  replaced by a snapshot after about every third block.
 //
 // Another thread compares the queries of the parallel validator's committed views with those of the reference.
@@ -124,7 +124,8 @@ class DifferentialRun {
                    .min_parallel_action_count = generator_.draw_one_of<std::size_t>({0, 0, 50}),
                    .min_parallel_actions_per_s = 0,
                    .executor_runner = std::make_shared<ThreadPool>(thread_count_, "executor"),
-                   .hasher_runner = std::make_shared<ThreadPool>((thread_count_ + 1) / 2, "hasher")};
+                   .hasher_runner = std::make_shared<ThreadPool>((thread_count_ + 1) / 2, "hasher"),
+                   .derived_state = kCheckedDerivedState};
   Harness reference_{chain_, verifier_, {}, 1};
   Harness parallel_{chain_, verifier_, options_, seed_};
   std::unique_ptr<Harness> restored_ = std::make_unique<Harness>(chain_, verifier_, options_, 3);
