@@ -29,7 +29,6 @@ bool Markets::apply_update(const ExchangeConfig& old_config, const UpdateExchang
     changed_markets_.insert_id(id);
     reported_markets_.insert_id(id);
   }
-  drift_.finish_changes();
   if (config_->oracle_keys != old_config.oracle_keys) {
     for (MarketId id{0}; id < config_->get_end_market(); ++id.value) {
       reports_.move_reports(id, old_config.oracle_keys);
