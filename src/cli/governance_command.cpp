@@ -137,6 +137,14 @@ SignedChange drop_unauthorized_signatures(const ChangeProposal& proposal, const 
   return signed_change;
 }
 
+// Returns the time of the latest block whose commit `endpoint` proves, or 0. The verifier has that block's epoch.
+UnixTimeMs fetch_committed_time_ms(const load::Cluster& cluster, const client::Endpoint& endpoint) {
+  const auto proof = client::read_record<FinalityProof>(client::fetch_json(endpoint, "/v1/finality"));
+  if (!proof) return 0;
+  const Result<ExecutionHeader> header = cluster.verifier->verify_finality(*proof);
+  return header ? header->time_ms : 0;
+}
+
 void submit_proposal(const GovernanceArguments& arguments) {
   const ChangeProposal proposal = read_proposal(arguments);
   const load::Cluster cluster = read_running_cluster(arguments.cluster);
@@ -151,23 +159,32 @@ void submit_proposal(const GovernanceArguments& arguments) {
   std::string status = "no endpoint was asked";
   SharedEpochs epochs = fetch_epochs(cluster);
   const SignedChange signed_change = drop_unauthorized_signatures(proposal, epochs->get_latest_chain());
+  const UnixTimeMs deadline_ms = proposal.change.deadline_ms;
+  UnixTimeMs committed_time_ms = 0;
   for (; read_monotonic_time() < deadline; epochs = cluster.verifier->get_epochs()) {
-    if (const auto number = find_started_epoch(*epochs, proposal.change); number && attempt_count > 0) {
+    if (const auto number = find_started_epoch(*epochs, proposal.change)) {
       const Epoch& epoch = epochs->get_chain(*number).get_epoch();
-      return fmt::print("The change committed at height {}. Epoch {} has the id {}.\n", epoch.root_height, *number,
-                        epoch.id);
+      const std::string outcome =
+          fmt::format("committed at height {}. Epoch {} has the id {}", epoch.root_height, *number, epoch.id);
+      if (attempt_count > 0) return fmt::print("The change {}.\n", outcome);
+      fail_command(ExitCode::request_rejected, make_error("the change was already applied: it {}", outcome));
     }
-    if (read_monotonic_time() >= submission_time) {
-      unwrap_or_fail(verify_change(epochs->get_latest_chain(), *verifier, signed_change, read_unix_time_ms()),
+    // A closing block from before deadline_ms can commit at any later time, so only a later committed block proves
+    // the expiry.
+    const UnixTimeMs now_ms = read_unix_time_ms();
+    if (read_monotonic_time() >= submission_time || committed_time_ms > deadline_ms) {
+      const UnixTimeMs time_ms = std::max(std::min(now_ms, deadline_ms), committed_time_ms);
+      unwrap_or_fail(verify_change(epochs->get_latest_chain(), *verifier, signed_change, time_ms),
                      ExitCode::request_rejected);
       const auto answer = client::post_json(cluster.endpoints[attempt_count++ % cluster.endpoints.size()],
                                             "/v1/changes", json::format_record(signed_change));
       status = answer ? "a validator has accepted it" : answer.error().message;
-      if (answer) submission_time = read_monotonic_time() + kResubmissionInterval;
+      if (answer || now_ms > deadline_ms) submission_time = read_monotonic_time() + kResubmissionInterval;
     }
     std::this_thread::sleep_for(kPollInterval);
-    std::ignore =
-        client::download_epochs(*cluster.verifier, cluster.endpoints[(attempt_count - 1) % cluster.endpoints.size()]);
+    const client::Endpoint& endpoint = cluster.endpoints[(attempt_count - 1) % cluster.endpoints.size()];
+    if (client::download_epochs(*cluster.verifier, endpoint) && now_ms > deadline_ms)
+      committed_time_ms = fetch_committed_time_ms(cluster, endpoint);
   }
   if (const ActivateRules* const activation = find_rules_activation(proposal.change)) {
     if (const auto count = fetch_signal_count(cluster); count && *count < activation->min_signal_count) {
@@ -175,9 +192,9 @@ void submit_proposal(const GovernanceArguments& arguments) {
                            activation->min_signal_count);
     }
   }
-  fail_command(ExitCode::resource_unavailable,
-               make_error("the change has not committed after {} s, and may still commit until its deadline: {}",
-                          arguments.timeout_s, status));
+  fail_command(
+      ExitCode::resource_unavailable,
+      make_error("the change has not committed after {} s, and may still commit: {}", arguments.timeout_s, status));
 }
 
 void print_epochs(const GovernanceArguments& arguments) {

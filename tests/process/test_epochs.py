@@ -1,6 +1,7 @@
 """Changes of validators on a running chain, through `furrow governance`."""
 
 import json
+import signal
 import time
 import urllib.error
 import urllib.request
@@ -86,6 +87,21 @@ def test_invalid_changes_are_refused_and_change_nothing(localnet):
     wait_until(lambda: validator.fetch_json("/v1/epochs")["epoch"] == 1, "the validator starts epoch 1")
     expect_refusal(proposal_file, "already applied")
     assert validator.fetch_json("/v1/epochs")["validators"][0]["name"] == "north"
+
+
+def test_submit_reports_an_expiry_only_once_a_later_block_has_committed(localnet):
+    operators = Operators(localnet)
+    for validator in localnet.validators[2:]:
+        validator.kill_process(signal.SIGTERM)
+    proposal_file = operators.propose_change(make_rename("north"), "--lifetime-s", 1)
+    operators.sign_proposal(proposal_file, operators.key_files)
+    deadline_ms = int(json.loads(proposal_file.read_text())["change"]["deadline_ms"])
+    wait_until(lambda: time.time() * 1000 > deadline_ms + 1, "the deadline passes")
+    submit = partial(localnet.run_client, "governance", "submit", proposal_file)
+    assert "may still commit" in submit("--timeout-s", 1, expected_exit_code=ExitCode.RESOURCE_UNAVAILABLE).stderr
+    for validator in localnet.validators[2:]:
+        validator.restart_process()
+    assert "has expired" in submit(expected_exit_code=ExitCode.REQUEST_REJECTED).stderr
 
 
 @pytest.mark.parametrize(
