@@ -11,8 +11,9 @@ Handshake::Handshake(Socket socket, const TlsContext& tls_context, const Hello& 
       hello_{hello},
       on_finished_{std::move(on_finished)} {}
 
-void Handshake::start_dialing(const tcp::endpoint& endpoint, const SocketTuner& tuner, Duration connect_timeout,
-                              std::function<void()> on_connected) {
+void Handshake::start_dialing(const tcp::endpoint& endpoint, const PublicKey& expected_key, const SocketTuner& tuner,
+                              Duration connect_timeout, std::function<void()> on_connected) {
+  expected_key_ = expected_key;
   set_timeout(connect_timeout);
   tls_timeout_ = std::max(tls_timeout_, 2 * connect_timeout);  // The dialer needs two more round trips.
   SystemError open_error;  // async_connect() tries again to open a closed socket, and reports the error.
@@ -53,6 +54,10 @@ void Handshake::run_steps() {
   if (!on_finished_) return;
   TlsStatus status = TlsStatus::done;
   while (step_ != Step::check_hello && (status = run_step()) == TlsStatus::done) {
+    if (step_ == Step::tls && expected_key_ && tls_->get_peer_key() != *expected_key_) {
+      return fail({.reason = fmt::format("its key is {}; expected {}", tls_->get_peer_key(), *expected_key_),
+                   .is_rejection = true});
+    }
     step_ = static_cast<Step>(static_cast<int>(step_) + 1);
   }
   if (status == TlsStatus::done) return check_hello();

@@ -34,9 +34,10 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   // `on_finished` is called once.
   Handshake(Socket socket, const TlsContext& tls_context, const Hello& hello, Callback on_finished);
 
-  // For a closed socket.
-  void start_dialing(const asio::ip::tcp::endpoint& endpoint, const SocketTuner& tuner, Duration connect_timeout,
-                     std::function<void()> on_connected);
+  // For a closed socket. A listener with another key than `expected_key` gets no Hello, which it would take for a new
+  // link that replaces the open one.
+  void start_dialing(const asio::ip::tcp::endpoint& endpoint, const PublicKey& expected_key, const SocketTuner& tuner,
+                     Duration connect_timeout, std::function<void()> on_connected);
   // For a connected socket.
   void start_tls(TlsRole role);
   void fail(HandshakeFailure failure);
@@ -57,6 +58,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   const TlsContext& tls_context_;
   Hello hello_;
   Callback on_finished_;
+  std::optional<PublicKey> expected_key_;  // Only a dialer has one.
   TlsRole role_ = TlsRole::client;
   std::unique_ptr<TlsSession> tls_;
   Step step_ = Step::tls;

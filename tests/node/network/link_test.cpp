@@ -84,6 +84,16 @@ TEST(LinkTest, RejectsAnotherValidatorAtTheDialledAddress) {
   EXPECT_EQ(dialer.count_link_changes(0) + dialer.count_link_changes(1), 0U);
 }
 
+TEST(LinkTest, ADialToTheWrongValidatorLeavesItsLinkOpen) {
+  const TestNode node{{.self = 1}};
+  TestNode dialer{{.self = 2, .network = {.validator_addresses = {node.get_address(), node.get_address()}}}};
+  ASSERT_TRUE(node.wait_for_link_changes(2, 1));
+  // Two more attempts of two lanes each.
+  const std::int64_t rejection_count = dialer.get_counter(kRejections) + 4;
+  ASSERT_TRUE(wait_until([&] { return dialer.get_counter(kRejections) >= rejection_count; }));
+  EXPECT_EQ(node.count_link_changes(2), 1U);
+}
+
 TEST(LinkTest, RejectsAnotherProtocolVersion) {
   TestNode node{{}};
   RawPeer peer{node.get_address(), 1, kPeerProtocolVersion + 1};
