@@ -2,6 +2,7 @@
 
 #include <numeric>
 
+#include "sim/operators.h"
 #include "sim/slow_quorum.h"
 
 namespace furrow::sim {
@@ -102,6 +103,7 @@ class LatencyRun final : private HostObserver {
     cluster_.start_processes();
     cluster_.delay_consensus_until_connected();
     cluster_.expect_convergence();
+    if (scenario_.starts_after_change) operators_.start_next_epoch();
     cluster_.stop_costly_checks();
     if (scenario_.has_crashes) {
       for (const PeerIndex validator : adversary_.get_validators()) cluster_.get_host(validator).crash_process();
@@ -178,6 +180,7 @@ class LatencyRun final : private HostObserver {
   Random burst_random_{scenario_.seed};
   Cluster cluster_{simulator_, make_cluster_options(scenario_)};
   Adversary adversary_{cluster_, list_faulty_validators(scenario_, cluster_.get_chain()), {.flood_batch_bytes = 256}};
+  Operators operators_{cluster_};
   StageRecorder recorder_{simulator_, scenario_.validator_count};
   std::vector<Host*> entry_hosts_;
   double due_request_count_ = 0;

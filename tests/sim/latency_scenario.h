@@ -30,6 +30,8 @@ struct LatencyScenario {
   // Added to the round trips that honest validators measure to liars.
   std::uint32_t round_trip_inflation_ms = 0;
 
+  // A change commits before the warm-up, so that the measurement is in epoch 1.
+  bool starts_after_change = false;
   // Under a hundredth of the load, in which the validators learn the round times.
   int warmup_s = 20;
   int duration_s = 10;

@@ -50,6 +50,33 @@ TEST(LatencyScenarioTest, PacedEarlyProposalsHoldTheLatestRequests) {
   EXPECT_LT(report.at_validator.p50, 430);
 }
 
+TEST(LatencyScenarioTest, ALaterEpochIsAsFastAsTheFirst) {
+  set_log_level(LogLevel::off);
+  const auto measure_epoch = [](const LatencyScenario& base_scenario, bool starts_after_change) {
+    LatencyScenario scenario = base_scenario;
+    scenario.starts_after_change = starts_after_change;
+    LatencyReport report = measure_latency(scenario);
+    fmt::print("{}\n", format_report(report));
+    EXPECT_EQ(report.violation, std::nullopt);
+    EXPECT_EQ(report.refused_count + report.uncommitted_count, 0U);
+    return report;
+  };
+  for (const auto& [rule, has_crashes] :
+       {std::pair{CommitRule::three_chain, false}, {CommitRule::two_chain, false}, {CommitRule::three_chain, true}}) {
+    const LatencyScenario scenario{.network = TestNetwork::four_sites,
+                                   .validator_count = 13,
+                                   .commit_rule = rule,
+                                   .lost_packets_per_million = 0,
+                                   .request_weight = 200,
+                                   .has_crashes = has_crashes,
+                                   .warmup_s = 10};
+    const LatencyReport first = measure_epoch(scenario, false);
+    const LatencyReport later = measure_epoch(scenario, true);
+    EXPECT_LT(later.at_validator.p50, first.at_validator.p50 * 1.1);
+    EXPECT_LT(later.block_interval_ms, first.block_interval_ms * 1.1);
+  }
+}
+
 TEST(LatencyScenarioTest, FalseEarlyProposalsPartialVotesAndRepairFloodsGetNoOrderRefused) {
   using enum liar::Behavior;
   EXPECT_LT(measure_small_network({early_proposals, partial_votes, repair_floods}).at_validator.p99, 2'500);

@@ -110,6 +110,17 @@ void Operators::submit_change(Host& host, SignedChange signed_change) {
   if (host.is_running()) host.get_outbox().send<ConsensusInput>(SubmitChange{std::move(signed_change)});
 }
 
+void Operators::start_next_epoch() {
+  const EpochNumber number = get_chain().get_epoch().number + 1;
+  const std::vector<Host*> hosts = cluster_.list_honest_hosts();
+  submit_change(*hosts.front(), sign_change({.index = 0, .name = fmt::format("name{}", number)}, false));
+  cluster_.expect_progress("the next epoch", kReplacementTimeout, [&] {
+    return std::ranges::all_of(hosts,
+                               [&](Host* host) { return host->get_consensus_chain().get_epoch().number == number; });
+  });
+  cluster_.expect_convergence();
+}
+
 void Operators::start_changes(Duration interval) {
   if (std::exchange(interval_, interval)) return;
   simulator_.schedule_after(simulator_.get_random().draw_duration(0us, interval), [this] { submit_random_change(); });

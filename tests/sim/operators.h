@@ -21,6 +21,8 @@ class Operators final : public HostObserver {
   // The same for a new key of `validator`.
   [[nodiscard]] SignedChange sign_key_change(PeerIndex validator, bool is_sole, Duration lifetime = 1h);
   static void submit_change(Host& host, SignedChange signed_change);
+  // Commits a change without an effect on consensus, and waits until every honest host votes in its epoch.
+  void start_next_epoch();
 
   // Submits a change to a random host about once in each `interval`. Some are replays or lack a signature.
   void start_changes(Duration interval);

@@ -1,5 +1,6 @@
 #include "common/log.h"
 #include "consensus/consensus.h"
+#include "consensus/early_proposal_buffer.h"
 #include "consensus/roles.h"
 #include "protocol/epoch_history.h"
 
@@ -49,8 +50,9 @@ class EpochSwitcher final : public Component<ConsensusInput> {
     const auto* const proposal = std::get_if<Proposal>(&input.message);
     if (proposal == nullptr) return true;
     const VoteData& parent = proposal->certificates.highest_qc.data;
-    const bool is_earlier =
-        parent.height < get_epoch().root_height || parent.find_closing_height() == get_epoch().root_height;
+    // An early proposal has no certificates, and is verified only with this epoch's QC of its parent.
+    const bool is_earlier = !is_early_proposal(*proposal) && (parent.height < get_epoch().root_height ||
+                                                              parent.find_closing_height() == get_epoch().root_height);
     return !is_earlier && !replica_.safety.is_epoch_closed();
   }
 
