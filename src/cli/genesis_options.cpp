@@ -37,7 +37,7 @@ std::optional<Genesis> find_upgraded_parameters(const std::filesystem::path& dir
   const auto chain = config::read_genesis_file(directory / "genesis.json");
   if (!chain) return std::nullopt;
   const json::Value document = json::parse_own_text(chain->get_document());
-  if (document.at("format_version") == kGenesisFormatVersion || !is_json_subset(parameters, document))
+  if (chain->get_initial_rules_version() >= kLayoutRulesVersion || !is_json_subset(parameters, document))
     return std::nullopt;
   return *json::from_json<Genesis>(select_members(json::to_json(chain->get_genesis()), parameters),
                                    json::MissingFields::keep_default);

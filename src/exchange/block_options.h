@@ -1,6 +1,7 @@
 #pragma once
 
 #include "common/types.h"
+#include "exchange/rules_versions.h"
 
 namespace furrow::exchange {
 
@@ -9,6 +10,7 @@ struct BlockOptions {
   bool is_request_log_congested = false;  // Long request lifetimes then cost allowance.
   // How long a session's record outlasts its last request: the longest lifetime of a request.
   UnixTimeMs session_lifetime_ms = 60'000;
+  std::uint32_t rules_version = kMaxRulesVersion;
 };
 
 }  // namespace furrow::exchange

@@ -13,9 +13,6 @@
 
 namespace furrow::exchange {
 
-// The rules version whose state has this layout.
-inline constexpr std::uint64_t kProvableRulesVersion = 5;
-
 // The order table has slots beyond max_orders, for the first close of each position.
 inline constexpr std::uint32_t kOrdersPerReservedSlot = 64;
 

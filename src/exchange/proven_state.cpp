@@ -6,6 +6,7 @@
 #include "exchange/owner_keys.h"
 #include "exchange/provable_tables.h"
 #include "exchange/resource_amounts.h"
+#include "exchange/rules_versions.h"
 
 namespace furrow::exchange {
 namespace {
@@ -232,9 +233,9 @@ Result<StateAnswer> evaluate_query(const ExchangeConfig& config, std::span<const
   const PartialState state{pages};
   const Result<StateVersion> version = state.read_record(kVersionTable, 0);
   FURROW_RETURN_IF_ERROR(version);
-  if (version->rules_version != kProvableRulesVersion) {
-    return make_error("the proven state has rules_version={}, but this release reads only version {}",
-                      version->rules_version, kProvableRulesVersion);
+  if (version->rules_version < kMinRulesVersion || version->rules_version > kMaxRulesVersion) {
+    return make_error("the proven state has rules_version={}, but this release reads only versions {} to {}",
+                      version->rules_version, kMinRulesVersion, kMaxRulesVersion);
   }
   const Result<Globals> globals = state.read_record(kGlobalsTable, 0);
   FURROW_RETURN_IF_ERROR(globals);

@@ -167,7 +167,7 @@ class Version4Rules final : public FrozenRules {
 std::shared_ptr<LegacyRules> make_legacy_rules(RulesVersion version, const Chain& chain, state::Store& store,
                                                std::uint64_t hash_seed, TaskRunner& runner,
                                                const ExportedState* imported_state) {
-  FURROW_ASSERT(version >= chain.get_initial_rules_version() && version < kRulesVersion,
+  FURROW_ASSERT(version >= chain.get_initial_rules_version() && version < kLayoutRulesVersion,
                 "version={} initial_rules_version={}", version, chain.get_initial_rules_version());
   if (version == v1::kVersion)
     return std::make_shared<LedgerRules<v1::State, v1::BlockExecution>>(chain, get_version1_genesis(chain), store,

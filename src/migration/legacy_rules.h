@@ -36,7 +36,7 @@ class LegacyRules {
 
 // Adds the tables of the rules of `version` to `store`, which has an open layer and holds a restored snapshot or
 // nothing. An empty store takes `imported_state` of an earlier layout, unless that is null. `version` is at least
-// chain.get_initial_rules_version() and below kRulesVersion. `hash_seed` is a local secret that does not
+// chain.get_initial_rules_version() and below kLayoutRulesVersion. `hash_seed` is a local secret that does not
 // affect results.
 [[nodiscard]] std::shared_ptr<LegacyRules> make_legacy_rules(RulesVersion version, const Chain& chain,
                                                              state::Store& store, std::uint64_t hash_seed,

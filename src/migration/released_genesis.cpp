@@ -43,7 +43,7 @@ v3::Genesis convert_to_version3(const v2::Genesis& genesis, Defaults defaults) {
 
 Genesis convert_to_current(const v3::Genesis& genesis, Defaults defaults) {
   auto converted = convert_record<Genesis>(genesis, defaults);
-  converted.format_version = kGenesisFormatVersion;
+  converted.format_version = kMinGenesisFormatVersion;
   return converted;
 }
 
@@ -122,7 +122,10 @@ v3::Genesis get_version3_genesis(const Chain& chain) {
 }
 
 bool has_same_options(const Chain& existing, const Chain& requested) {
-  if (existing.get_initial_rules_version() > v3::kVersion) return existing.get_id() == requested.get_id();
+  Genesis requested_genesis = requested.get_genesis();
+  requested_genesis.format_version = existing.get_genesis().format_version;
+  if (existing.get_initial_rules_version() > v3::kVersion)
+    return existing.get_id() == Chain{requested_genesis}.get_id();
   const auto convert_existing = [&](Defaults defaults) {
     if (existing.get_initial_rules_version() == v3::kVersion)
       return json::to_json(convert_to_current(get_version3_genesis(existing), defaults));
@@ -137,7 +140,7 @@ bool has_same_options(const Chain& existing, const Chain& requested) {
     return json::to_json(Chain{std::move(converted)}.get_genesis());
   };
   // A parameter with its former default was either omitted or given.
-  return matches_either(json::to_json(requested.get_genesis()), convert_existing(Defaults::use_current),
+  return matches_either(json::to_json(requested_genesis), convert_existing(Defaults::use_current),
                         convert_existing(Defaults::keep_old));
 }
 

@@ -25,14 +25,19 @@ using Term = StrongInteger<struct TermTag, std::uint64_t>;
 // Epoch::rules_version only. docs/upgrading.md describes the mechanism.
 using RulesVersion = std::uint32_t;
 inline constexpr RulesVersion kFirstRulesVersion = 1;
-inline constexpr RulesVersion kRulesVersion = 5;
+// The first version with the present state layout. src/exchange executes this version and all later ones.
+inline constexpr RulesVersion kLayoutRulesVersion = 5;
+inline constexpr RulesVersion kRulesVersion = 6;
 
 // The latest version that this program can execute. A test build replaces max_rules_version.cpp.
 [[nodiscard]] RulesVersion get_max_rules_version();
 // Fails, with the remedy, if the chain has reached `version` and that exceeds `max_version`.
 [[nodiscard]] Result<void> check_rules_support(RulesVersion version, RulesVersion max_version);
 
-inline constexpr std::uint32_t kGenesisFormatVersion = 4;
+// Both formats have the members of Genesis. Epoch 0 has kLayoutRulesVersion with the first, and version 6 with the
+// second.
+inline constexpr std::uint32_t kMinGenesisFormatVersion = 4;
+inline constexpr std::uint32_t kGenesisFormatVersion = 5;
 inline constexpr std::uint32_t kDefaultMinBlockIntervalMs = 5;
 inline constexpr std::size_t kMinValidatorCount = 4;
 inline constexpr std::size_t kMaxValidatorCount = 1000;

@@ -18,12 +18,17 @@ Chain make_upgraded_chain(RandomHistory& history) {
   return upgrade_chain(history.draw_genesis<ReleasedGenesis>());
 }
 
+Chain make_version5_chain(RandomHistory& history) {
+  return Chain{history.draw_genesis(Genesis{.format_version = kMinGenesisFormatVersion})};
+}
+
 // The rules versions of a history's genesis and of its last block.
 struct Versions {
   RulesVersion first;
   RulesVersion last;
 
   [[nodiscard]] auto get_chain_factory() const {
+    if (first == kLayoutRulesVersion) return &make_version5_chain;
     if (first == v3::kVersion) return &make_upgraded_chain<v3::Genesis>;
     return first == v1::kVersion ? &make_upgraded_chain<v1::Genesis> : &make_upgraded_chain<v2::Genesis>;
   }
@@ -62,6 +67,14 @@ TEST(LegacyRulesTest, ConversionToVersion4GivesTheHeadersOfItsRelease) {
   EXPECT_EQ(format_digest({2, 4}, 40), "b8168549d0517816b2f823baf60f07c9e1f36811f89198fa06cf40c519987f48");
 }
 
+TEST(LegacyRulesTest, Version5GivesTheHeadersOfItsRelease) {
+  EXPECT_EQ(format_digest({5, 5}, 200), "3d9e8144e28458a04f6abc5681c8bb2ff159226051ccbca31bdc340c504c7cb4");
+}
+
+TEST(LegacyRulesTest, ConversionToVersion5GivesTheHeadersOfItsRelease) {
+  EXPECT_EQ(format_digest({3, 5}, 40), "41b6fa22759b5bce915a645ce4bf5be5903f3393db0759e5ead030218efaedd9");
+}
+
 TEST(LegacyRulesTest, CrashOverSeveralBlocksGivesTheHeadersOfEachRelease) {
   const Chain chain = upgrade_chain(make_crash_genesis<v3::Genesis>());
   EXPECT_EQ(fmt::format("{}", digest_crash_history(chain, 3)),
@@ -70,7 +83,7 @@ TEST(LegacyRulesTest, CrashOverSeveralBlocksGivesTheHeadersOfEachRelease) {
             "0cfdda1da227831a1e46287c63509c0a3145856a6450e12f9cca23600e2b3d57");
 }
 
-// Run it with --gtest_also_run_disabled_tests after any change to src/migration.
+// Run it with --gtest_also_run_disabled_tests after any change to src/migration or to a rule of src/exchange.
 TEST(LegacyRulesTest, DISABLED_GiveTheHeadersOfTheReleasesOnManySeeds) {
   EXPECT_EQ(format_digest({1, 1}, 3'000), "bdb92ee0afc863ad54cbe612ce10d529381604cfd346cc1c358acd84776d5245");
   EXPECT_EQ(format_digest({2, 2}, 3'000), "91ea60d6b110bc38b5c51e076c04e5e8131f6b4bcbfb1c081f819c2ad2cb1214");
@@ -78,6 +91,7 @@ TEST(LegacyRulesTest, DISABLED_GiveTheHeadersOfTheReleasesOnManySeeds) {
   EXPECT_EQ(format_digest({3, 3}, 3'000), "634263ec3dff75d4ea83197ee39ac065263eb9abf5acc1ae3fa6eee81661fe62");
   EXPECT_EQ(format_digest({2, 3}, 1'000), "d83fe9d464c90ca0dcdf7afdde98cc93284ccdf06b6d295277837765135a552b");
   EXPECT_EQ(format_digest({3, 4}, 3'000), "a3aafc567007f2a7298dc58f571729fa143f9cf760554b7a32c1ca685ead842e");
+  EXPECT_EQ(format_digest({5, 5}, 3'000), "bedf262f0d6b61bd84963b18eb2d6973f333ff35ba3a362b3c07ece2c1f08045");
 }
 
 FullBlock set_version(FullBlock full_block, RulesVersion version) {
@@ -186,7 +200,8 @@ TEST(Version4ConversionTest, CancelledOrdersThatAwaitRemovalCannotFill) {
     orders[id] = PlaceOrder{{0}, Side::sell, {100'000}, {1'000}, {id}};
   commit_request(4, maker, orders);
   ASSERT_GT(commit_request(4, maker, {CancelAllInMarket{}}).resting_order_count, 50);
-  const ExchangeTotals totals = commit_request(kRulesVersion, taker, {PlaceOrder{{0}, Side::buy, {100'000}, {1'000}}});
+  const ExchangeTotals totals =
+      commit_request(kLayoutRulesVersion, taker, {PlaceOrder{{0}, Side::buy, {100'000}, {1'000}}});
   EXPECT_EQ(totals.last_order_id.value, orders.size() + 1);
   EXPECT_EQ(totals.last_trade_id.value, 0);
 }
@@ -217,7 +232,7 @@ class ConversionTest : public testing::TestWithParam<std::tuple<Versions, std::u
 
   [[nodiscard]] ExecutionHeader get_tip() const { return validator_.get_state()->get_header(); }
   FullBlock draw_current_block(const ExecutionHeader& parent) {
-    return set_version(history_.draw_block(parent), kRulesVersion);
+    return set_version(history_.draw_block(parent), kLayoutRulesVersion);
   }
   [[nodiscard]] FullBlock make_child(RulesVersion version, const std::vector<Batch>& batches) const {
     BlockContent content{get_tip().height + 1, get_tip().time_ms + 1, 0, get_tip().height, get_tip().block_id};
@@ -323,10 +338,11 @@ TEST_P(ConversionTest, ForksBetweenAllVersionsLeaveNoTrace) {
   const auto draw_block = [&](const ExecutionHeader& parent, RulesVersion version) {
     return set_version(history_.draw_block(parent), std::max(version, versions_.last));
   };
-  validator_.execute_block(draw_block(validator_.execute_block(draw_block(get_tip(), v2::kVersion)), kRulesVersion));
-  validator_.execute_block(draw_block(get_tip(), kRulesVersion));
+  validator_.execute_block(
+      draw_block(validator_.execute_block(draw_block(get_tip(), v2::kVersion)), kLayoutRulesVersion));
+  validator_.execute_block(draw_block(get_tip(), kLayoutRulesVersion));
   std::vector<FullBlock> blocks{history_.draw_block(get_tip())};
-  for (const RulesVersion version : {2U, 3U, 4U, kRulesVersion})
+  for (const RulesVersion version : {2U, 3U, 4U, kLayoutRulesVersion})
     blocks.push_back(draw_block(validator_.execute_block(blocks.back()), version));
   const ExecutionHeader header = validator_.execute_block(blocks.back());
   for (const FullBlock& block : blocks) commit_on_both(*peer, block);
@@ -343,7 +359,7 @@ TEST_P(ConversionTest, RequestOfALegacyBlockDoesNotExecuteAgain) {
   }
   std::erase_if(request_ids, [&](const RequestId& id) { return get_expiry_ms(id) == get_tip().time_ms; });
   const SharedState old_state = validator_.get_state();
-  validator_.commit_block(validator_.execute_block(make_child(kRulesVersion, block.batches)));
+  validator_.commit_block(validator_.execute_block(make_child(kLayoutRulesVersion, block.batches)));
   for (const RequestId& id : request_ids) {
     EXPECT_THAT(list_executed_requests(validator_), testing::Not(testing::Contains(id)));
     EXPECT_EQ(old_state->find_request_height(id), block.block->height);

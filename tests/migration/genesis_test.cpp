@@ -67,6 +67,12 @@ TEST_F(Version1GenesisTest, IsKeptForTheSameOptionsOnly) {
   EXPECT_FALSE(config::write_genesis_file(path_, Chain{requested}));
 }
 
+TEST(FirstEpochTest, HasVersion6OnlyInANewChain) {
+  EXPECT_EQ(upgrade_chain(v3::Genesis{}).get_epoch().rules_version, 5);
+  EXPECT_EQ(Chain{Genesis{.format_version = 4}}.get_epoch().rules_version, 5);
+  EXPECT_EQ(Chain{Genesis{}}.get_epoch().rules_version, 6);
+}
+
 TEST(Version2GenesisTest, TakesPresentMinBlockIntervalOnlyInPlaceOfFormerDefault) {
   const auto get_min_interval_ms = [](std::uint32_t interval_ms, std::uint32_t min_interval_ms) {
     const v2::Genesis genesis{.block_interval_ms = interval_ms, .min_block_interval_ms = min_interval_ms};

@@ -1,5 +1,10 @@
 #include "random_history.h"
 
+#if __has_include("exchange_api/subaccounts.h")
+#include "exchange_api/subaccounts.h"
+#define FURROW_HAS_VERSION5_ACTIONS
+#endif
+
 namespace furrow::migration {
 namespace {
 
@@ -75,7 +80,49 @@ RequestBody RandomHistory::draw_trader_request() {
   for (std::uint64_t count = draw_below(500) == 0 ? 256 + draw_below(2) : draw_below(7); count > 0; --count) {
     body.actions.push_back(draw_action());
   }
+  if (version_ > 4) add_version5_actions(body);
   return body;
+}
+
+void RandomHistory::add_version5_actions([[maybe_unused]] RequestBody& body) {
+#ifdef FURROW_HAS_VERSION5_ACTIONS
+  const PublicKey owner = get_account_key(body);
+  const PublicKey trade_key = make_key(kKeyCount + draw_below(2));
+  const PublicKey subaccount = derive_subaccount_key(owner, static_cast<SubaccountIndex>(draw_below(2)));
+  if (draw_chance(40)) body = {.signer = trade_key, .owner = owner, .actions = std::move(body.actions)};
+  if (draw_chance(10)) body.owner = subaccount;
+  for (Action& action : body.actions) {
+    if (draw_chance(60)) continue;
+    const PlaceOrder order = draw_order();
+    const auto draw_price = [&] {
+      return Price{static_cast<std::uint32_t>(std::uint64_t{order.price.value} * (92 + draw_below(17)) / 100)};
+    };
+    const auto draw_exit = [&](TriggerKind kind) {
+      ExitOrder exit{kind, draw_price(), {draw_below(60) - 30}};
+      if (draw_chance(30)) exit.limit_price = draw_price();
+      return exit;
+    };
+    const ExitOrder exit = draw_exit(draw_one_of({TriggerKind::stop_loss, TriggerKind::take_profit}));
+    PlaceTriggerOrder trigger{order.market, order.side, exit.kind, exit.trigger_price, exit.client_order_id};
+    trigger.limit_price = exit.limit_price;
+    if (draw_chance(60)) trigger.quantity = order.quantity;
+    trigger.is_reduce_only = draw_chance(60);
+    PlaceBracketOrder bracket{order.market, order.side, order.time_in_force, order.price, order.quantity};
+    bracket.client_order_id = order.client_order_id;
+    bracket.exits = {exit};
+    if (draw_chance(30)) bracket.exits.push_back(draw_exit(TriggerKind::take_profit));
+    action = draw_one_of<Action>({trigger, bracket, ReplaceOrder{order.client_order_id, order.price, order.quantity}});
+    if (draw_chance(70)) continue;
+    action = draw_one_of<Action>({CancelTriggerOrder{order.client_order_id}, AddTradeKey{trade_key},
+                                  AddTradeKey{trade_key}, RevokeTradeKey{trade_key},
+                                  Transfer{subaccount, draw_amount()}, ScheduleCancelAll{draw_time()}, CancelAll{},
+                                  WithdrawTo{draw_amount(), Bytes(draw_below(200))}, SetLeverageLimit{order.market, 3},
+                                  SetTradeKeyLossLimit{draw_one_of({1'000U, 100'000U})}});
+  }
+  if (draw_chance(70)) return;
+  body.nonce = draw_below(8);
+  body.actions.emplace_back(Sequence{entries_.size() + 1, draw_chance(90) ? 0 : entries_.size()});
+#endif
 }
 
 RequestBody RandomHistory::draw_oracle_request(std::uint64_t key_number) {
@@ -95,8 +142,9 @@ Bytes RandomHistory::draw_entry(RequestBody body) {
   if (entries_.size() > kRepeatWindow && draw_chance(4))
     return entries_[entries_.size() - 1 - draw_below(kRepeatWindow)];
   body.expiry_ms = draw_time();
-  if (version_ > 2) body.nonce = (0xC5ULL << 56U) + draw_below(1'000);  // Version 4 gives these nonces a meaning.
-  if (version_ > 3) {  // Either tag, two sessions, and numbers that roughly ascend.
+  if (version_ == 3 || version_ == 4)
+    body.nonce = (0xC5ULL << 56U) + draw_below(1'000);  // Version 4 gives these nonces a meaning.
+  if (version_ == 4) {                                  // Either tag, two sessions, and numbers that roughly ascend.
     body.nonce = (body.nonce & 0xFF00'0000'0000'007F) + entries_.size() + (draw_chance(80) ? 1ULL << 56U : 0);
     body.nonce += draw_below(2) << 32U;
   }

@@ -4,7 +4,7 @@
 
 #include "execution_harness/harness.h"
 
-// This file and its implementation also compile against releases 0.1.0 to 0.4.0, which define the expected
+// This file and its implementation also compile against releases 0.1.0 to 0.5.0, which define the expected
 // results. See print_released_digest.
 namespace furrow::migration {
 
@@ -24,8 +24,8 @@ class RandomHistory {
 
   // Call it once, first. `ReleasedGenesis` is the genesis record of any format_version.
   template <typename ReleasedGenesis>
-  [[nodiscard]] ReleasedGenesis draw_genesis() {
-    ReleasedGenesis genesis{.max_request_lifetime_ms = kLifetimeMs};
+  [[nodiscard]] ReleasedGenesis draw_genesis(ReleasedGenesis genesis = {}) {
+    genesis.max_request_lifetime_ms = kLifetimeMs;
     auto& config = genesis.exchange;
     config.bridge_key = make_key(kBridgeNumber);
     config.oracle_keys = {make_key(kBridgeNumber + 1), make_key(kBridgeNumber + 2), make_key(kBridgeNumber + 3)};
@@ -39,13 +39,13 @@ class RandomHistory {
                                 .maker_fee_ppm = draw_one_of({-300, 100}),
                                 .max_funding_rate_ppm = 50'000});
     }
-    const std::array<std::uint32_t, 10> small_limits{9, 25, 6, 10, 1, 15, 2, 2, 3, 3};
+    const std::array<std::uint32_t, 11> small_limits{9, 25, 6, 10, 1, 15, 2, 2, 3, 3, 4};
     for_each_member(config.limits,
                     [&, small = small_limits.begin()](const char* /*name*/, std::uint32_t& limit) mutable {
                       if (draw_chance(20)) limit = *small;
                       ++small;
                     });
-    version_ = genesis.format_version;
+    version_ = genesis.format_version < 4 ? genesis.format_version : genesis.format_version + 1;
     // It scales the resource prices of version 2.
     if (last_version_ > 1) config.collateral_decimals = draw_one_of<std::uint8_t>({0, 1, 2, 3});
     if constexpr (requires { config.resource_prices; }) draw_version2_parameters(genesis);
@@ -89,6 +89,8 @@ class RandomHistory {
   [[nodiscard]] exchange::PlaceOrder draw_order();
   [[nodiscard]] exchange::Action draw_action();
   [[nodiscard]] exchange::RequestBody draw_trader_request();
+  // Rewrites some of `body` with the actions that version 5 added.
+  void add_version5_actions(exchange::RequestBody& body);
   [[nodiscard]] exchange::RequestBody draw_oracle_request(std::uint64_t key_number);
   [[nodiscard]] Bytes draw_entry(exchange::RequestBody body);
 

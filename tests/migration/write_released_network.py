@@ -121,6 +121,17 @@ class Scenario:
         await self.execute_actions(self.keys["busy"], *(market.make_order("sell", "109", "1") for _ in range(200)))
         await self.execute_actions(self.keys["busy"], furrow.CancelAll())
 
+    async def exercise_trigger_orders(self) -> None:
+        """Each step gives other results or another state under version 6."""
+        market, key = self.client.get_market(2), self.keys["winner"]
+        await self.execute_actions(key, furrow.AddTradeKey(self.keys["trade_key"].public_key))
+        await self.execute_actions(key, furrow.Transfer(key.as_subaccount(1).owner, 10**9))
+        entry = market.make_order("buy", "96", "1", client_order_id=1)
+        await self.execute_actions(key, furrow.attach_exits(entry, market.make_exit("take_profit", "98")))
+        await self.execute_actions(self.keys["busy"], market.make_order("sell", "100", "1"))
+        trade_key = self.keys["trade_key"].as_trade_key(key.public_key)
+        await self.execute_actions(trade_key, market.make_replacement(1, "100", "1"))
+
     async def send_load(self, duration_s: float, tasks: list[asyncio.Task[None]]) -> None:
         for _ in range(round(duration_s / 0.03)):
             tasks.append(asyncio.create_task(self.place_orders("busy", (0, "buy", "950", "0.1"))))
@@ -134,8 +145,10 @@ async def run_scenario(directory: Path, follower_pid: int) -> dict[str, Any]:
         scenario = Scenario(client, directory, description)
         await scenario.create_state()
         await scenario.create_bad_debt()
-        if RULES_VERSION >= 3:
+        if RULES_VERSION in (3, 4):
             await scenario.exercise_changed_rules()
+        if RULES_VERSION == 5:
+            await scenario.exercise_trigger_orders()
         request_id = scenario.committed_requests[0]["id"]
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with opener.open(f"{validators[0]['api_url']}/v1/requests/{request_id}") as response:

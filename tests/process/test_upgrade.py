@@ -19,6 +19,7 @@ import furrow
 from furrow.codec import Codec
 from furrow.proof_records import EventProof
 from furrow.proofs import ProofVerifier
+from governance import Operators
 from localnet import REPOSITORY_DIRECTORY, Localnet, Validator, make_command, reserve_address, run_furrow, wait_until
 from test_api import validate_value
 from test_market_data import assert_market_data_matches_events
@@ -136,7 +137,7 @@ def verify_frame(verifier: ProofVerifier, frame: Any) -> dict[str, int]:
     return {receipt.request_id.hex(): header.height for receipt in receipts if receipt.request_id}
 
 
-@pytest.fixture(params=[1, 2, 3, 4], ids="rules_version_{}".format)
+@pytest.fixture(params=[1, 2, 3, 4, 5], ids="rules_version_{}".format)
 def network(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[OldNetwork]:
     with ExitStack() as stack:
         yield OldNetwork(tmp_path, stack, request.param)
@@ -249,11 +250,12 @@ def test_localnet_resumes_and_trades_on_the_converted_state(network: OldNetwork)
         summary = summarize_chain(Cluster(Chain(network.genesis_file), urls, set()), 2)
         assert dict(summary.examples) == {}
         assert summary.check_counts["solvency"] > 0
-        assert "correct_execution" not in summary.check_counts  # The model has only the current rules.
+        assert ("correct_execution" in summary.check_counts) == (network.rules_version >= 5)  # The model starts there.
         assert summary.check_counts["gapless_sequences"] > 0
         assert_market_data_matches_events(localnet)
 
 
+@pytest.mark.parametrize("network", [1, 2, 3, 4], ids="rules_version_{}".format, indirect=True)
 def test_python_client_labels_the_trades_of_the_old_rules_as_unverified(network: OldNetwork) -> None:
     parameters = ("--parameters", network.directory / "parameters.json")
     with Localnet(network.directory, *parameters, block_interval_ms=100, market_count=3) as localnet:
@@ -275,3 +277,22 @@ def test_python_client_labels_the_trades_of_the_old_rules_as_unverified(network:
             account = client.fetch_account()
             expected = localnet.validators[0].fetch_json(f"/v1/accounts/{account.owner.hex()}")
             assert (account.collateral, account.is_verified) == (expected["collateral"], True)
+
+
+@pytest.mark.parametrize("network", [4, 5], ids="rules_version_{}".format, indirect=True)
+def test_chain_stays_at_version_5_until_its_operators_activate_version_6(network: OldNetwork) -> None:
+    parameters = ("--parameters", network.directory / "parameters.json")
+    with Localnet(network.directory, *parameters, block_interval_ms=100, market_count=3) as localnet:
+        localnet.wait_until_ready(network.last_height + 1)
+        node = localnet.validators[0]
+        with network.connect_client(node) as client:
+            for rules_version in (5, 6):
+                if rules_version == 6:
+                    Operators(localnet).apply_change({"rules_version": 6})
+                height = client.execute_actions(furrow.CancelAll()).raise_for_rejection().height
+                assert node.fetch_json(f"/v1/blocks/{height}/requests")["block"]["rules_version"] == rules_version
+                assert client.fetch_account().is_verified
+        urls = [validator.api_url for validator in localnet.validators]
+        assert dict(summarize_chain(Cluster(Chain(network.genesis_file), urls, set()), 2).examples) == {}
+        node.kill_process(signal.SIGTERM)
+        assert json.loads(network.run_inspect("validator-0", "verify", "--replay"))["is_valid"]

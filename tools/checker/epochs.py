@@ -30,7 +30,8 @@ class Epoch:
 
     def allows_rules_version(self, version: int) -> bool:
         """Epoch 0 also has the blocks of the releases without epochs."""
-        return version == self.rules_version or (self.root_height == 0 and version < self.rules_version)
+        has_earlier_blocks = self.root_height == 0 and self.rules_version == FIRST_EPOCH_RULES_VERSION
+        return version == self.rules_version or (has_earlier_blocks and version < self.rules_version)
 
     def verify_change(self, chain_id: bytes, quorum: int, block: Record) -> None:
         change, signatures = block["epoch_end"]["change"], block["epoch_end"]["signatures"]

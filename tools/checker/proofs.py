@@ -7,7 +7,7 @@ from itertools import pairwise
 from pathlib import Path
 
 from .codec import InvalidDataError, Record, convert_json, decode_concatenation, decode_prefix, encode, require
-from .epochs import Epoch, find_closing_height
+from .epochs import FIRST_EPOCH_RULES_VERSION, Epoch, find_closing_height
 from .native import SIGNATURE_BYTES, verify_signature
 
 GENESIS_DOMAIN, REQUEST_DOMAIN, BATCH_DOMAIN, BLOCK_DOMAIN = 16, 17, 18, 19
@@ -75,7 +75,7 @@ def list_headers(proof: Record) -> list[Record]:
 def _compute_chain_id(genesis: Record) -> bytes:
     if (version := genesis.get("format_version")) == 1:
         return compute_digest(GENESIS_DOMAIN, encode("Version1Genesis", convert_json("Version1Genesis", genesis)))
-    require(version in (2, 3, 4), f"the genesis has format_version {version}, expected 1 to 4")
+    require(version in (2, 3, 4, 5), f"the genesis has format_version {version}, expected 1 to 5")
     text = json.dumps(genesis, sort_keys=True, separators=(",", ":"), ensure_ascii=False)
     return compute_digest(GENESIS_DOMAIN, encode("u32", version) + text.encode())
 
@@ -92,6 +92,7 @@ class Chain:
         self.commit_depth: int = COMMIT_DEPTHS[self.genesis["commit_rule"]]
         operator_keys = [validator.get("operator_key") for validator in self.genesis["validators"]]
         self.epochs = [Epoch(self.chain_id, 0, self.public_keys, [key and bytes.fromhex(key) for key in operator_keys])]
+        self.epochs[0].rules_version = max(FIRST_EPOCH_RULES_VERSION, self.genesis["format_version"] + 1)
         self._verified_certificates: set[bytes] = set()
 
     def add_epoch_proof(self, number: int, block: Record, certificate: Record) -> None:

@@ -34,7 +34,7 @@ from .summary import Promise, Summary, shorten_digest
 
 MAX_REQUEST_BYTES = 16384
 MAX_ACTION_COUNT = 256
-MODEL_GENESIS_FORMAT_VERSION = 4
+MIN_MODEL_GENESIS_FORMAT_VERSION = 4
 FIRST_COFACTORED_RULES_VERSION = 3
 FIRST_SESSION_RULES_VERSION = 5
 MAX_EVENTS_PER_BLOCK_ACTION = 4
@@ -210,7 +210,7 @@ class _RequestLog:
 
 def _create_model(genesis: Record) -> Exchange | None:
     """The model starts from an empty state, so it cannot follow a chain that began under earlier rules."""
-    if genesis["format_version"] != MODEL_GENESIS_FORMAT_VERSION:
+    if genesis["format_version"] < MIN_MODEL_GENESIS_FORMAT_VERSION:
         return None
     max_event_count = MAX_EVENTS_PER_BLOCK_ACTION * genesis["max_block_actions"]
     config = convert_json("ExchangeConfig", genesis["exchange"])
@@ -236,6 +236,7 @@ def _replay_blocks(pool: Pool, event_pool: Pool, headers: list[Record], window: 
             summary.counters["chain_duplicates"] += len(candidates) - len(requests)
             if update := chain.get_exchange_update(exchange.height):
                 exchange.apply_update(update)
+            exchange.rules_version = chain.list_epochs_below(header["height"])[0].rules_version
             receipts = exchange.execute_block(header["height"], header["time_ms"], requests, request_log.is_congested())
             request_log.add_receipts(receipts)
             results.append((header, receipts))

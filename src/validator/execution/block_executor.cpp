@@ -39,9 +39,10 @@ void BlockExecutor::begin_block(const BlockContent& block) {
   remaining_event_count_ = max_request_event_count_;
   filter_.begin_block(block.height, block.time_ms);
   Window& window = get_window(0);
-  exchange_.begin_block(
-      block.height, block.time_ms, window.events,
-      {.is_request_log_congested = filter_.is_congested(), .session_lifetime_ms = session_lifetime_ms_});
+  exchange_.begin_block(block.height, block.time_ms, window.events,
+                        {.is_request_log_congested = filter_.is_congested(),
+                         .session_lifetime_ms = session_lifetime_ms_,
+                         .rules_version = block.rules_version});
   if (block.epoch_end) {
     if (const auto* update = find_exchange_update(block.epoch_end->signed_change.change))
       exchange_.schedule_update(*update);

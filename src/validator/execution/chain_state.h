@@ -5,7 +5,7 @@
 
 namespace furrow::execution {
 
-// The state of kRulesVersion: the exchange and the replay filter in one store.
+// The state from kLayoutRulesVersion on: the exchange and the replay filter in one store.
 class ChainState final : public StateMachine {
  public:
   // `store` has its first layer open. Call one of the next two methods before any other.

@@ -9,7 +9,7 @@ InitialState initialize_state(const Chain& chain, std::unique_ptr<HashedStore> s
                               const Options& options) {
   HashedStore& hashed_store = *store;
   std::unique_ptr<StateMachine> machine;
-  if (store->read_rules_version(chain) >= kRulesVersion) {
+  if (store->read_rules_version(chain) >= kLayoutRulesVersion) {
     auto chain_state = std::make_unique<ChainState>(chain.get_genesis(), std::move(store), hash_seed, options);
     chain_state->rebuild_indexes();
     machine = std::move(chain_state);

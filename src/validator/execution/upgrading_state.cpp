@@ -54,7 +54,8 @@ class UpgradingState final : public StateMachine {
 
   // No quorum certifies a block of an earlier version than its parent's, so the result of such a block is never used.
   void begin_block(const BlockContent& block) override {
-    const RulesVersion layout_version = migration::get_layout_version(std::min(block.rules_version, kRulesVersion));
+    const RulesVersion layout_version =
+        migration::get_layout_version(std::min(block.rules_version, kLayoutRulesVersion));
     if (has_unused_conversion() && stages_.back().version != layout_version) stages_.pop_back();
     if (stages_.back().version < layout_version) convert_state(block.rules_version);
     ++stages_.back().block_count;
@@ -89,7 +90,7 @@ class UpgradingState final : public StateMachine {
   struct Stage {
     RulesVersion version;
     std::unique_ptr<StateMachine> machine;
-    std::shared_ptr<const migration::LegacyRules> rules;  // Null for kRulesVersion.
+    std::shared_ptr<const migration::LegacyRules> rules;  // Null for kLayoutRulesVersion.
     std::size_t block_count = 0;                          // Of uncommitted blocks.
   };
 
@@ -114,10 +115,10 @@ class UpgradingState final : public StateMachine {
   void convert_state(RulesVersion version) {
     const migration::ExportedState exported = stages_.back().rules->export_state();
     auto store = std::make_unique<HashedStore>();
-    if (version >= kRulesVersion) {
+    if (version >= kLayoutRulesVersion) {
       auto machine = std::make_unique<ChainState>(chain_.get_genesis(), std::move(store), hash_seed_, options_);
       machine->import_state(exported);
-      stages_.push_back({kRulesVersion, std::move(machine)});
+      stages_.push_back({kLayoutRulesVersion, std::move(machine)});
     } else {
       add_legacy_stage(version, std::move(store), &exported);
     }

@@ -8,7 +8,8 @@ namespace furrow::storage {
 
 // Raise it with any change to the framing or to a record's encoding. Each version so far only adds records.
 inline constexpr std::uint32_t kDiskFormatVersion = 5;
-static_assert(kDiskFormatVersion >= kRulesVersion, "an earlier release takes a block of later rules for damage");
+// A release with epochs stops at the proof of an activation, which it stores before any block of the later rules.
+static_assert(kDiskFormatVersion >= kLayoutRulesVersion, "an earlier release takes a block of later rules for damage");
 
 // Segments of all streams share one ascending sequence of numbers.
 using SegmentNumber = std::uint64_t;

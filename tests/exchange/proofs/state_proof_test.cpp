@@ -65,7 +65,7 @@ TEST_F(ExampleProofTest, UnknownMarketsAndClosedOrdersHaveNoProof) {
 }
 
 TEST(StateProofTest, RejectsTheStateOfAnotherRulesVersion) {
-  for (const std::uint64_t version : {kProvableRulesVersion - 1, kProvableRulesVersion + 1}) {
+  for (const std::uint64_t version : {kMinRulesVersion - 1, kMaxRulesVersion + 1}) {
     ProvingExchange exchange{make_default_config(2, kBridge, {}), version};
     for (const StateQuery& query : commit_example_state(exchange))
       EXPECT_THAT(exchange.verify_proof(query, exchange.prove_query(query)).error().message,

@@ -14,7 +14,7 @@ using ProofParts = std::vector<StateProof>;
 // An exchange that commits each block at once and proves its latest state.
 class ProvingExchange {
  public:
-  explicit ProvingExchange(ExchangeConfig config, std::uint64_t rules_version = kProvableRulesVersion)
+  explicit ProvingExchange(ExchangeConfig config, std::uint64_t rules_version = kMaxRulesVersion)
       : config_{std::move(config)}, rules_version_{rules_version} {}
 
   // `oracle_requests` execute before the prices change, and `requests` after the liquidations.

@@ -284,7 +284,7 @@ TEST_F(RecoveryTest, FilesHaveAFormatVersionThatReleasesWithEarlierRulesRefuse) 
   constexpr std::size_t kFormatVersionOffset = 8;
   restart_node();
   const auto image = disk.copy_image();
-  EXPECT_GE(image.at(list_file_names(image, ".log").at(0)).at(kFormatVersionOffset), kRulesVersion);
+  EXPECT_GE(image.at(list_file_names(image, ".log").at(0)).at(kFormatVersionOffset), kLayoutRulesVersion);
 }
 
 TEST_F(RecoveryTest, HeightsReturnWhenAReadErrorEnds) {

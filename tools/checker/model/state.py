@@ -19,6 +19,7 @@ EVENT = get_indexes(VARIANTS["Event"])
 CANCEL_REASON = get_indexes(ENUMERATIONS["CancelReason"])
 REJECT_REASON = get_indexes(ENUMERATIONS["RejectReason"])
 ACTIVE = MARKET_STATUS["active"]
+MAX_RULES_VERSION = 6
 BUY, SELL = 0, 1
 SIGNS = (1, -1)
 MAX_PRICE = 10**9
@@ -195,6 +196,7 @@ class State:
         self.valuator: Valuator[Account] = Valuator(lot_values, self.resource_prices["min_position_margin"])
         self.accounts: dict[bytes, Account] = {}  # By owner key.
         self.visit_costs: list[int] = []  # By Account.pass_index: the units that a pass spends on the account.
+        self.rules_version = MAX_RULES_VERSION  # Of the next block.
         self.height = 0
         self.now_ms = 0
         self.previous_ms = 0

@@ -112,7 +112,7 @@ class _ChainConfigV1(_ChainConfig):
 
 _RESOURCE_PRICES_CODEC: Codec[ResourcePrices] = Codec(ResourcePrices)
 _CODECS: dict[int, Codec[_ChainConfig]] = {1: Codec(_ChainConfigV1)}
-_CODECS |= dict.fromkeys((2, 3, 4), Codec(_ChainConfig))
+_CODECS |= dict.fromkeys((2, 3, 4, 5), Codec(_ChainConfig))
 
 
 def _compute_chain_id(config: _ChainConfig, members: dict[str, Any]) -> bytes:

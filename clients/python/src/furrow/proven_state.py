@@ -15,8 +15,8 @@ from furrow.state_pages import Pages
 from furrow.subaccounts import MAX_SUBACCOUNT_COUNT, get_subaccount_index, is_subaccount_key
 from furrow.valuation import MarketValuation, saturate_amount
 
-# The tables and the valuation are those of this version.
-RULES_VERSION = 5
+# The tables and the valuation are those of these versions.
+RULES_VERSIONS = (5, 6)
 PROVEN_BOOK_DEPTH = 24
 
 R = TypeVar("R", bound=StateRecord)
@@ -52,8 +52,8 @@ class ProvenState:
         self.is_verified = is_verified  # Copied to each result.
         self._genesis = genesis
         self._pages = pages
-        if (version := tables.VERSION.read_record(pages, 0).rules_version) != RULES_VERSION:
-            raise ProofError(f"the state has rules_version {version}, and this package reads {RULES_VERSION}")
+        if (version := tables.VERSION.read_record(pages, 0).rules_version) not in RULES_VERSIONS:
+            raise ProofError(f"the state has rules_version {version}, and this package reads {RULES_VERSIONS}")
         self.globals = tables.GLOBALS.read_record(pages, 0)
 
     def find_account_id(self, key: bytes) -> int | None:

@@ -6,7 +6,7 @@ import { isObject } from "../encoding/types.js";
 import { describeError, InvalidInputError, ProtocolError } from "../errors.js";
 import { computeDigest } from "./digests.js";
 
-const FORMAT_VERSIONS = [2, 3, 4];
+const FORMAT_VERSIONS = [2, 3, 4, 5];
 
 const MARKET_SHAPE = {
   symbol: "string",

@@ -18,8 +18,8 @@ import { StatePages } from "./pages.js";
 import type { Account, Book, LeverageLimit, MarketState, OpenOrders, Order } from "./results.js";
 import { computeAllowance, computeLossBudget, computeWithdrawableAmount, MarketValuation } from "./valuation.js";
 
-/** The tables and the valuation are those of this version. */
-const RULES_VERSION = 5n;
+/** The tables and the valuation are those of these versions. */
+const RULES_VERSIONS = [5n, 6n];
 const PROVEN_BOOK_DEPTH = 24;
 
 type AccountTable = "positions" | "orders" | "trade_keys" | "trigger_orders" | "leverage_limits";
@@ -35,8 +35,9 @@ export class ProvenState {
     readonly pages: StatePages,
   ) {
     const { rulesVersion } = pages.readRow("version", 0);
-    if (rulesVersion !== RULES_VERSION) {
-      throw new ProofError(`the state has rules version ${rulesVersion}, and this package reads ${RULES_VERSION}`);
+    if (!RULES_VERSIONS.includes(rulesVersion)) {
+      const supported = RULES_VERSIONS.join(" and ");
+      throw new ProofError(`the state has rules version ${rulesVersion}, and this package reads ${supported}`);
     }
     this.globals = pages.readRow("globals", 0);
   }
