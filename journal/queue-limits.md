@@ -13,7 +13,7 @@ thread stops?" showed that it held for requests, which are answered, and not for
 
 **Rejected for notifications.** Blocking the sender lets a background thread stop consensus. Keeping only the latest of each type fits some, but not link changes or the
 mempool's commits, so a hard limit is needed anyway. An orderly stop joins the stalled thread and never ends. Peers' messages and clients' requests have their own
-limits and do not count, so that a flood cannot cause the abort.
+limits and do not count, and so do [submitted changes](bugs/changes-displaced-each-other.md). Link changes do count: 33 peers that reconnect as often as they may shorten the ten minutes of a stalled thread to three.
 
 **Tests.** `InboxLimitTest`, `InboxLimitDeathTest` and `DeliveryTest.StalledLaneThread*` are new. The other limits have `ComponentRunnerTest.HoldsALease*`,
 `RecoveryTest.AStalledDisk*`, `CatchUpTest.Stalled*`, `ShadowChainTest.WaitsForASlowHasher`, `RequestTest.LimitsPreparedBatches*` and `TracerTest.Drops*`.

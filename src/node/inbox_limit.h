@@ -1,22 +1,26 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "common/assert.h"
 #include "messages/component.h"
+#include "protocol/change_rules.h"
 
 namespace furrow::node {
 
 // Limits what accumulates in one component's inbox while its thread is stalled. Not thread-safe.
 //
 // Peers' messages are limited by their leases, and submissions by the gateway. Batches that are only hints are dropped
-// above kMaxHintBytes. No other message may be lost, so the process aborts above kMaxMessageCount of them, and recovers
+// above kMaxHintBytes, and changes, which anyone can replay, if they are duplicates or exceed their signer's
+// kMaxChangeCount. No other message may be lost, so the process aborts above kMaxMessageCount of them, and recovers
 // as from any crash. An orderly stop would wait for the stalled thread.
 template <typename Input>
 class InboxLimit {
  public:
   static constexpr std::size_t kMaxHintBytes = 128 * kMebibyte;
   static constexpr std::size_t kHintOverheadBytes = kKibibyte;
+  static constexpr std::size_t kMaxChangeCount = 16;
   // The notifications of about ten minutes at 100 blocks per second.
   static constexpr std::size_t kMaxMessageCount = std::size_t{1} << 18U;
 
@@ -38,7 +42,9 @@ class InboxLimit {
   // The component has taken all but `remaining_count` messages.
   void release_messages(std::size_t remaining_count) {
     message_count_ = std::min(message_count_, remaining_count);
-    if (remaining_count == 0) hint_bytes_ = 0;
+    if (remaining_count > 0) return;
+    hint_bytes_ = 0;
+    change_digests_.clear();
   }
 
  private:
@@ -55,6 +61,12 @@ class InboxLimit {
   }
   bool admit_alternative(const SubmitRequests& /*message*/) { return true; }
   bool admit_alternative(const StoreBatch& hint) { return admit_hint(hint.batch); }
+
+  bool admit_alternative(const SubmitChange& submission) {
+    const Change& change = submission.signed_change.change;
+    std::set<Hash>& digests = change_digests_[change.sole_operator];
+    return digests.size() < kMaxChangeCount && digests.insert(hash_change({}, change)).second;
+  }
 
   // Execution waits for the message that follows a deferral, so that one is never dropped.
   bool admit_alternative(const PrepareBatch& hint) {
@@ -78,7 +90,8 @@ class InboxLimit {
   Metric& dropped_hints_;
   std::size_t message_count_ = 0;
   std::size_t hint_bytes_ = 0;
-  std::set<Hash> deferred_digests_;  // The mempool's capacity limits them.
+  std::map<std::optional<PeerIndex>, std::set<Hash>> change_digests_;  // By Change::sole_operator.
+  std::set<Hash> deferred_digests_;                                    // The mempool's capacity limits them.
 };
 
 }  // namespace furrow::node

@@ -41,6 +41,18 @@ TEST(InboxLimitTest, StalledExecutorDropsEarlyBatchesButNotTheEndOfADeferral) {
   EXPECT_EQ(component.count_queued_messages(), 129);
 }
 
+TEST(InboxLimitTest, StalledConsensusKeepsOneCopyOfAChangeAndFewOfEachSigner) {
+  StalledComponent<ConsensusInput> component;
+  for (int index = 0; index < 1000; ++index) component.runner.push_message(SubmitChange{{{.deadline_ms = 1}}});
+  EXPECT_EQ(component.count_queued_messages(), 1);
+  for (UnixTimeMs deadline_ms = 0; deadline_ms < 1000; ++deadline_ms)
+    component.runner.push_message(SubmitChange{{{.sole_operator = 0, .deadline_ms = deadline_ms}}});
+  EXPECT_EQ(component.count_queued_messages(), 17);
+  component.runner.push_message(SubmitChange{{{.deadline_ms = 2}}});
+  component.runner.push_message(SubmitChange{{{.sole_operator = 1}}});
+  EXPECT_EQ(component.count_queued_messages(), 19);
+}
+
 TEST(InboxLimitTest, TakenMessagesNoLongerCount) {
   MetricRegistry metrics;
   InboxLimit<StorageInput> limit{"", metrics};

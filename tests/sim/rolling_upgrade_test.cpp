@@ -94,5 +94,35 @@ TEST_F(RollingUpgradeTest, FalseSignalsActivateNothingThatAQuorumLacks) {
   run.expect_recovery();
 }
 
+// Host 0 stands for a faulty leader that ignores min_signal_count, and for an honest one that alone gets a false
+// signal.
+TEST_F(RollingUpgradeTest, ALeadersSignalCountActivatesNothingAndRarelyCostsATerm) {
+  install_programs({0, 1, 2, 3, 4, 5}, kNextVersion);
+  cluster.get_host(6).get_outbox().send_to_peer(0, RulesSignal{kNextVersion});
+  std::set<Height> closing_heights;
+  cluster.get_network().set_filter([&](HostIndex, HostIndex, const PeerMessage& message) {
+    const auto* const proposal = find_message<ConsensusPeerMessage, Proposal>(message);
+    if (proposal != nullptr && proposal->block->epoch_end) closing_heights.insert(proposal->block->height);
+    return true;
+  });
+  submit_activation(0, 7);
+  run.simulator.run_for(20s);
+  cluster.get_network().set_filter(nullptr);
+  EXPECT_EQ(get_active_version(), kRulesVersion);
+  EXPECT_GE(closing_heights.size(), 1U);
+  EXPECT_LE(closing_heights.size(), 3U);
+}
+
+TEST_F(RollingUpgradeTest, FalseSignalsCostOneTermInTenSeconds) {
+  install_programs({0, 1, 2, 3}, kNextVersion);
+  send_false_signals(5);
+  send_false_signals(6);
+  const Metric& view_changes = cluster.get_host(0).get_metrics().get_counter("consensus_view_changes_total", "");
+  const std::int64_t initial_count = view_changes.get();
+  submit_activation(0, 6);
+  run.simulator.run_for(20s);
+  EXPECT_LE(view_changes.get() - initial_count, 3);
+}
+
 }  // namespace
 }  // namespace furrow::sim

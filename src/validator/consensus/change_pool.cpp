@@ -7,6 +7,13 @@
 namespace furrow::consensus {
 namespace {
 
+// A leader counts a signal only after this long, by when the voters have links to its sender too.
+constexpr Duration kSignalDelay = std::chrono::seconds{1};
+// Signals that only leaders get make each proposal of an activation cost a term, so it is repeated after this long.
+constexpr Duration kActivationRetryInterval = std::chrono::seconds{10};
+// Of the submitted changes, only the next ones to be proposed are sent again on a link. Each epoch repeats that.
+constexpr std::size_t kMaxResentChangeCount = 4;
+
 std::vector<PeerIndex> list_replaced_indexes(const Change& change) {
   std::vector<PeerIndex> indexes;
   for (const ChangeOperation& operation : change.operations) {
@@ -16,68 +23,120 @@ std::vector<PeerIndex> list_replaced_indexes(const Change& change) {
   return indexes;
 }
 
+bool is_key_replaced(const Change& change, PeerIndex validator) {
+  return std::ranges::count(list_replaced_indexes(change), validator) > 0;
+}
+
 }  // namespace
 
 void ChangePool::add_change(PeerIndex sender, SignedChange signed_change, Instant now) {
+  Entry* const entry = find_or_add_entry(sender, std::move(signed_change), now);
+  if (entry != nullptr && sender == context_.self && !std::exchange(entry->is_submitted_here, true))
+    context_.outbox.send_to_peers(links_.get_connected_peers(), entry->signed_change);
+}
+
+void ChangePool::record_closing_block(const BlockContent& block, Instant now) {
+  const SignedChange& signed_change = block.epoch_end->signed_change;
+  std::ignore = find_or_add_entry(block.proposer, signed_change, now);
+  if (find_rules_activation(signed_change.change) != nullptr && now.monotonic >= activation_retry_time_)
+    activation_retry_time_ = now.monotonic + kActivationRetryInterval;
+}
+
+ChangePool::Entry* ChangePool::find_or_add_entry(PeerIndex sender, SignedChange signed_change, Instant now) {
   // Validating the resulting configuration costs as much as this many signature checks.
   constexpr std::size_t kValidationCheckCount = 30;
   // A longer drain means that no leader has the change.
   constexpr UnixTimeMs kMaxDrainTimeMs = 60'000;
-  const bool is_submission = sender == context_.self;
-  const std::optional<PeerIndex> authority = signed_change.change.sole_operator;
-  auto entry = entries_.find(authority);
-  if (entry == entries_.end() || entry->second.signed_change.change != signed_change.change) {
-    TokenBucket& bucket = verification_buckets_[sender];
-    if (!is_submission && bucket.is_in_debt(now.monotonic)) return;
-    bucket.charge_tokens(kValidationCheckCount + signed_change.signatures.size(), now.monotonic);
-    if (const auto validity = verify_change(context_.chain, context_.verifier, signed_change, now.unix_ms); !validity)
-      return log_message(LogLevel::debug, "dropped a change from validator {}: {}", sender, validity.error().message);
-    const std::vector<PeerIndex> indexes = list_replaced_indexes(signed_change.change);
-    const std::chrono::milliseconds lifetime{std::min(signed_change.change.deadline_ms - now.unix_ms, kMaxDrainTimeMs)};
-    Entry added{std::move(signed_change), now.monotonic + (indexes.empty() ? Duration{} : kDrainTime)};
-    if (std::ranges::count(indexes, context_.self) > 0) added.drain_end_time = now.monotonic + lifetime;
-    entry = entries_.insert_or_assign(authority, std::move(added)).first;
+  const Change& change = signed_change.change;
+  remove_expired_changes(now);
+  for (auto& [authority, entry] : entries_) {
+    if (entry.signed_change.change == change) return &entry;
   }
-  if (is_submission && !std::exchange(entry->second.is_submitted_here, true))
-    context_.outbox.send_to_peers(links_.get_connected_peers(), entry->second.signed_change);
+  // An honest peer passes on every signer's changes, so it pays only for those that it could know to be invalid.
+  TokenBucket& bucket = invalid_buckets_[sender];
+  if (now.unix_ms > change.deadline_ms || !has_capacity(change) ||
+      (sender != context_.self && bucket.is_in_debt(now.monotonic)))
+    return nullptr;
+  if (const auto validity = verify_change(context_.chain, context_.verifier, signed_change, now.unix_ms); !validity) {
+    bucket.charge_tokens(kValidationCheckCount + signed_change.signatures.size(), now.monotonic);
+    log_message(LogLevel::debug, "dropped a change from validator {}: {}", sender, validity.error().message);
+    return nullptr;
+  }
+  MonotonicTime drain_end_time;
+  for (const PeerIndex index : list_replaced_indexes(change)) {
+    if (index == context_.self) {
+      drain_end_time =
+          now.monotonic + std::chrono::milliseconds{std::min(change.deadline_ms - now.unix_ms, kMaxDrainTimeMs)};
+    } else if (sender != context_.self && sender != index && links_.is_up(index)) {
+      context_.outbox.send_to_peer(index, signed_change);
+    }
+  }
+  const std::optional<PeerIndex> authority = change.sole_operator;
+  Entry entry{std::move(signed_change), now.monotonic, drain_end_time};
+  return &entries_.emplace_hint(entries_.lower_bound(authority), authority, std::move(entry))->second;
 }
 
-void ChangePool::record_signal(PeerIndex peer, RulesSignal signal) {
-  signals_.erase(peer);
-  if (is_later_version(signal.max_rules_version)) signals_[peer] = signal.max_rules_version;
+bool ChangePool::has_capacity(const Change& change) const {
+  if (change.sole_operator) return !entries_.contains(change.sole_operator);
+  const auto is_activation = [](const Change& other) { return find_rules_activation(other) != nullptr; };
+  const auto [begin, end] = entries_.equal_range(std::nullopt);
+  const auto is_same_kind = [&](const auto& entry) {
+    return is_activation(entry.second.signed_change.change) == is_activation(change);
+  };
+  return std::cmp_less(std::count_if(begin, end, is_same_kind), kQuorumCapacity);
 }
 
-std::uint16_t ChangePool::get_signal_count() const {
-  return static_cast<std::uint16_t>(signals_.size() + (is_later_version(context_.max_rules_version) ? 1 : 0));
+void ChangePool::remove_expired_changes(Instant now) {
+  std::erase_if(entries_, [&](const auto& entry) {
+    return now.unix_ms > entry.second.signed_change.change.deadline_ms &&
+           now.monotonic >= entry.second.arrival_time + kMinRetentionTime;
+  });
 }
 
-bool ChangePool::awaits_signals(const Change& change) const {
-  const ActivateRules* const activation = find_rules_activation(change);
-  return activation != nullptr &&
-         (!is_later_version(context_.max_rules_version) || get_signal_count() < activation->min_signal_count);
+void ChangePool::record_signal(PeerIndex peer, RulesSignal signal, MonotonicTime now) {
+  if (!is_later_version(signal.max_rules_version)) return remove_signal(peer);
+  signals_.try_emplace(peer, Signal{signal.max_rules_version, now});
+}
+
+std::uint16_t ChangePool::get_signal_count(MonotonicTime time) const {
+  const auto peer_count =
+      std::ranges::count_if(signals_, [&](const auto& entry) { return entry.second.start_time <= time; });
+  return static_cast<std::uint16_t>(peer_count + (is_later_version(context_.max_rules_version) ? 1 : 0));
 }
 
 void ChangePool::handle_new_link(PeerIndex peer) const {
   if (is_later_version(context_.max_rules_version))
     context_.outbox.send_to_peer(peer, RulesSignal{context_.max_rules_version});
+  std::size_t submitted_count = 0;
   for (const auto& [authority, entry] : entries_) {
-    if (entry.is_submitted_here) context_.outbox.send_to_peer(peer, entry.signed_change);
+    if ((entry.is_submitted_here && ++submitted_count <= kMaxResentChangeCount) ||
+        is_key_replaced(entry.signed_change.change, peer))
+      context_.outbox.send_to_peer(peer, entry.signed_change);
   }
 }
 
 void ChangePool::start_epoch(UnixTimeMs now_ms) {
-  std::erase_if(signals_, [&](const auto& signal) { return !is_later_version(signal.second); });
+  std::erase_if(signals_, [&](const auto& signal) { return !is_later_version(signal.second.version); });
   std::erase_if(entries_, [&](const auto& entry) {
     return !verify_change(context_.chain, context_.verifier, entry.second.signed_change, now_ms);
   });
 }
 
-std::optional<EpochEnd> ChangePool::make_epoch_end(const VoteData& parent, UnixTimeMs time_ms, MonotonicTime now) {
-  std::erase_if(entries_, [&](const auto& entry) { return time_ms > entry.second.signed_change.change.deadline_ms; });
+bool ChangePool::is_ready(const Entry& entry, MonotonicTime now) const {
+  const Change& change = entry.signed_change.change;
+  if (const ActivateRules* const activation = find_rules_activation(change)) {
+    return is_later_version(context_.max_rules_version) && now >= activation_retry_time_ &&
+           get_signal_count(now - kSignalDelay) >= activation->min_signal_count;
+  }
+  return now >= entry.arrival_time + kDrainTime || list_replaced_indexes(change).empty();
+}
+
+std::optional<EpochEnd> ChangePool::make_epoch_end(const VoteData& parent, UnixTimeMs time_ms,
+                                                   MonotonicTime now) const {
   for (const auto& [authority, entry] : entries_) {
-    if (now >= entry.proposal_time && !awaits_signals(entry.signed_change.change) &&
-        validate_change(context_.chain, entry.signed_change.change, time_ms))
-      return EpochEnd{entry.signed_change, list_carried_demotions(entry.signed_change.change, parent)};
+    const Change& change = entry.signed_change.change;
+    if (time_ms <= change.deadline_ms && is_ready(entry, now) && validate_change(context_.chain, change, time_ms))
+      return EpochEnd{entry.signed_change, list_carried_demotions(change, parent)};
   }
   return std::nullopt;
 }

@@ -8,48 +8,67 @@
 
 namespace furrow::consensus {
 
-// The verified changes that wait for a closing block: the latest of the quorum, and of each sole operator. The
-// validator to which a change was submitted sends it to all others. An activation of a rules version also waits for
-// the validators' signals.
+// The verified changes that wait for a closing block. The quorum and each sole operator have their own capacity, and no
+// change displaces another, so a replay has no effect. The validator to which a change was submitted sends it to all
+// others, and each of those sends it to the validators that it replaces. An activation of a rules version also waits
+// for the validators' signals.
 class ChangePool {
  public:
   // A change that replaces a validator's key waits this long, so that the requests which it has accepted can commit.
   static constexpr Duration kDrainTime = std::chrono::seconds{1};
+  // For the quorum's activations, which can wait for days, and again for its other changes. A sole operator has one.
+  static constexpr std::size_t kQuorumCapacity = 8;
+  // An expired change uses its capacity until this long after its arrival, which limits each signer's rate.
+  static constexpr Duration kMinRetentionTime = std::chrono::seconds{5};
 
   ChangePool(const ComponentContext& context, const LinkTable& links) : context_{context}, links_{links} {}
 
   // `signed_change` is untrusted. `sender` is this validator for a submission.
   void add_change(PeerIndex sender, SignedChange signed_change, Instant now);
+  // `block` is a valid closing block of the current height.
+  void record_closing_block(const BlockContent& block, Instant now);
   void handle_new_link(PeerIndex peer) const;
-  // Replaces the previous signal of `peer`. The caller passes an empty one when the link changes.
-  void record_signal(PeerIndex peer, RulesSignal signal);
-  // The validators, this one included, that support a later rules version than the epoch's.
-  [[nodiscard]] std::uint16_t get_signal_count() const;
   // Drops the changes that are invalid in the epoch that has just started.
   void start_epoch(UnixTimeMs now_ms);
-  // The content of a closing block on `parent` with `time_ms`, if there is a valid change. The quorum's comes first.
-  [[nodiscard]] std::optional<EpochEnd> make_epoch_end(const VoteData& parent, UnixTimeMs time_ms, MonotonicTime now);
+  // The content of a closing block on `parent` with `time_ms`, if there is a valid change. The quorum's come first.
+  [[nodiscard]] std::optional<EpochEnd> make_epoch_end(const VoteData& parent, UnixTimeMs time_ms,
+                                                       MonotonicTime now) const;
   // Whether an unexpired change replaces this validator's key. It then accepts no requests.
   [[nodiscard]] bool is_draining(MonotonicTime now) const;
+
+  void record_signal(PeerIndex peer, RulesSignal signal, MonotonicTime now);
+  void remove_signal(PeerIndex peer) { signals_.erase(peer); }
+  // The validators, this one included, that have signalled a later rules version than the epoch's by `time`.
+  [[nodiscard]] std::uint16_t get_signal_count(MonotonicTime time = MonotonicTime::max()) const;
 
  private:
   struct Entry {
     SignedChange signed_change;
-    MonotonicTime proposal_time;   // The earliest.
+    MonotonicTime arrival_time;
     MonotonicTime drain_end_time;  // Set if the change replaces this validator's key.
     bool is_submitted_here = false;
+  };
+
+  struct Signal {
+    RulesVersion version = 0;
+    MonotonicTime start_time;
   };
 
   [[nodiscard]] bool is_later_version(RulesVersion version) const {
     return version > context_.chain.get_epoch().rules_version;
   }
-  [[nodiscard]] bool awaits_signals(const Change& change) const;
+  void remove_expired_changes(Instant now);
+  [[nodiscard]] bool has_capacity(const Change& change) const;
+  // Returns null if the change is dropped.
+  [[nodiscard]] Entry* find_or_add_entry(PeerIndex sender, SignedChange signed_change, Instant now);
+  [[nodiscard]] bool is_ready(const Entry& entry, MonotonicTime now) const;
 
   const ComponentContext& context_;
   const LinkTable& links_;
-  PeerBuckets verification_buckets_ = make_verification_buckets(context_.chain);
-  std::map<std::optional<PeerIndex>, Entry> entries_;  // By Change::sole_operator.
-  std::map<PeerIndex, RulesVersion> signals_;          // Only those of later versions.
+  PeerBuckets invalid_buckets_ = make_verification_buckets(context_.chain);
+  std::multimap<std::optional<PeerIndex>, Entry> entries_;  // By Change::sole_operator, and then the newest first.
+  std::map<PeerIndex, Signal> signals_;                     // Only those of later versions.
+  MonotonicTime activation_retry_time_;
 };
 
 }  // namespace furrow::consensus
