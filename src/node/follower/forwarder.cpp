@@ -165,7 +165,7 @@ class Forwarder final : public Component<MempoolInput> {
     constexpr std::size_t kReserveBytes = 512 * kKibibyte;
     std::size_t higher_rank_count =
         static_cast<std::size_t>(RequestPriority::oracle) - static_cast<std::size_t>(entry.priority);
-    if (entry.priority == RequestPriority::normal && !entry.is_from_small_client) ++higher_rank_count;
+    if (entry.priority == RequestPriority::normal && entry.is_from_small_client) --higher_rank_count;
     return retained_bytes_ + kFullForwardingBytes + higher_rank_count * kReserveBytes <= kMaxRetainedBytes;
   }
 
@@ -237,7 +237,7 @@ class Forwarder final : public Component<MempoolInput> {
     ForwardedRequests message{forwarding_id};
     for (Entry& entry : forwarding.entries) {
       entry.refusal.reset();
-      if (entry.priority != RequestPriority::normal) message.priority_indexes.push_back(message.requests.size());
+      if (entry.priority >= RequestPriority::cancel) message.priority_indexes.push_back(message.requests.size());
       if (entry.is_from_small_client) message.small_client_indexes.push_back(message.requests.size());
       message.funded_action_counts.push_back(entry.is_optimistic ? std::nullopt
                                                                  : std::optional{entry.funded_action_count});

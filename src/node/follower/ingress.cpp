@@ -7,11 +7,11 @@ namespace {
 
 // In seconds of a follower's rate: the burst of orders, and what each RequestPriority must leave for the higher ones.
 constexpr double kBurstSeconds = 2;
-constexpr std::array kReservedSeconds{1.0, 0.25, 0.0};
+constexpr std::array kReservedSeconds{1.0, 1.0, 0.25, 0.0};
 constexpr double kSmallClientReservedSeconds = 0.75;
 
 // Only the follower's gateway has checked that a cancel has a target and that its sender is within its limit. Parsing a
-// request can lower its claimed priority.
+// request can lower its claimed priority, or show that it is an unmatched cancel, which has no claim.
 std::vector<SubmitRequests::Entry> make_claimed_entries(const exchange::ExchangeConfig& config,
                                                         const ForwardedRequests& message) {
   std::vector<SubmitRequests::Entry> entries(message.requests.size());
@@ -86,7 +86,10 @@ class Ingress final : public Component<IngressInput> {
     for (SubmitRequests::Entry& entry : entries) {
       if (entry.refusal) continue;
       entry.request = std::move(parsed->request);
-      entry.priority = std::min(entry.priority, gateway::get_max_priority(config_, parsed->body));
+      const RequestPriority max_priority = gateway::get_max_priority(config_, parsed->body);
+      entry.priority = std::min(entry.priority, max_priority);
+      if (max_priority == RequestPriority::cancel && !entry.is_optimistic)
+        entry.priority = std::max(entry.priority, RequestPriority::unmatched_cancel);
       if (parsed->is_signature_valid == false) entry.refusal = ErrorCode::invalid_signature;
       ++parsed;
     }

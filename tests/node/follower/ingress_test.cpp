@@ -87,12 +87,15 @@ TEST_F(IngressTest, ExpiredRequestDoesNotEnterTheMempool) {
   EXPECT_THAT(forward_requests(kFollower, {request, make_request()}), ElementsAre(ErrorCode::overloaded, std::nullopt));
 }
 
-TEST_F(IngressTest, GivesPriorityOnlyToTheCancelsThatTheFollowerSelected) {
-  driver.deliver_message(FromPeer<ForwardedRequests>{
-      kFollower, {.requests = {make_request(1), make_request(2)}, .priority_indexes = {1, 900}}});
+TEST_F(IngressTest, GivesFullPriorityOnlyToTheCancelsThatTheFollowerSelected) {
+  driver.deliver_message(FromPeer<ForwardedRequests>{kFollower,
+                                                     {.requests = {make_request(1), make_request(2), make_request(3)},
+                                                      .priority_indexes = {1, 900},
+                                                      .funded_action_counts = {0, 0, std::nullopt}}});
   const auto entries = driver.take_messages<MempoolInput, SubmitRequests>().at(0).entries;
-  EXPECT_EQ(entries.at(0).priority, RequestPriority::normal);
+  EXPECT_EQ(entries.at(0).priority, RequestPriority::unmatched_cancel);
   EXPECT_EQ(entries.at(1).priority, RequestPriority::cancel);
+  EXPECT_EQ(entries.at(2).priority, RequestPriority::normal);  // Its account may not exist.
 }
 
 TEST_F(IngressTest, IgnoresValidatorsAndOversizedMessages) {

@@ -285,7 +285,6 @@ TEST_F(SubmissionTest, CountsUndecidedRequestsAgainstTheAllowance) {
   submit_accepted_request();
 }
 
-// The trader's only open order has client_order_id 1.
 class PriorityTest : public GatewayTest {
  protected:
   RequestPriority submit_actions(std::vector<exchange::Action> actions,
@@ -296,14 +295,41 @@ class PriorityTest : public GatewayTest {
   }
 };
 
-TEST_F(PriorityTest, PrefersOnlyOraclePricesAndCancelsThatCanRemoveAnOrder) {
+TEST_F(PriorityTest, PrefersOnlyOraclePricesAndRequestsThatOnlyReduceRisk) {
   EXPECT_EQ(submit_actions({exchange::UpdateOraclePrices{}}, FakeValidator::kOracleIndex), RequestPriority::oracle);
-  EXPECT_EQ(submit_actions({exchange::CancelOrder{{1}}}), RequestPriority::cancel);
-  EXPECT_EQ(submit_actions({exchange::CancelOrder{{2}}}), RequestPriority::normal);
-  EXPECT_EQ(submit_actions({exchange::CancelOrderById{{1}}}), RequestPriority::normal);  // Another account's order.
-  EXPECT_EQ(submit_actions({exchange::CancelOrder{{1}}, exchange::PlaceOrder{}}), RequestPriority::normal);
   EXPECT_EQ(submit_actions({exchange::CancelOrder{{2}}}), RequestPriority::cancel);
+  EXPECT_EQ(submit_actions({exchange::RevokeTradeKey{}, exchange::CancelAll{}}), RequestPriority::cancel);
+  EXPECT_EQ(submit_actions({exchange::CancelOrder{{1}}, exchange::PlaceOrder{}}), RequestPriority::normal);
   EXPECT_EQ(submit_actions({exchange::UpdateOraclePrices{}}), RequestPriority::normal);
+}
+
+// Of the fake state's cancels, only CancelAllInMarket removes an order.
+TEST_F(PriorityTest, RanksALargeClientsCancelLowerUnlessItMayRemoveAnOrder) {
+  int request_count = 0;
+  while (submit_actions({exchange::CancelOrder{{2}}}) == RequestPriority::cancel) ASSERT_LT(++request_count, 100);
+  EXPECT_EQ(validator.get_last_priority(), RequestPriority::unmatched_cancel);
+  EXPECT_EQ(submit_actions({exchange::CancelAllInMarket{}}), RequestPriority::cancel);
+  submit_accepted_request();
+  EXPECT_EQ(submit_actions({exchange::CancelOrder{{2}}}), RequestPriority::cancel);
+}
+
+TEST_F(PriorityTest, TradeKeyCannotUseUpTheOwnersReserve) {
+  validator.deliver_message(AdmissionChanged{ErrorCode::disk_full});
+  const crypto::Signer& thief = get_test_signer(FakeValidator::kStrangerIndex);
+  exchange::RequestBody body{thief.get_public_key(),
+                             trader_key,
+                             0,
+                             read_unix_time_ms() + 30'000,
+                             {exchange::kMaxActionsPerRequest, exchange::CancelAll{}}};
+  ServerFrame answer;
+  do {
+    ASSERT_LT(++body.nonce, 10'000);
+    client.send_frame(SubmitFrame{{sign_request(validator.get_chain().get_id(), body, thief).bytes}});
+    answer = client.receive_any_frame();
+  } while (std::holds_alternative<AcceptedFrame>(answer));
+  EXPECT_EQ(std::get<RefusedFrame>(answer).code, ErrorCode::disk_full);
+  EXPECT_EQ(std::get<RefusedFrame>(answer).retry_after_ms, 1'000);
+  EXPECT_NE(submit_actions({exchange::kMaxActionsPerRequest, exchange::RevokeTradeKey{}}), RequestPriority::normal);
 }
 
 TEST_F(PriorityTest, LimitsAnAccountsUseOfTheReserveButAdmitsItsCancelAll) {
@@ -317,7 +343,12 @@ TEST_F(PriorityTest, LimitsAnAccountsUseOfTheReserveButAdmitsItsCancelAll) {
 TEST_F(PriorityTest, PassesANearlyFullDisk) {
   validator.deliver_message(AdmissionChanged{ErrorCode::disk_full});
   EXPECT_EQ(submit_refused_request(validator.make_request().bytes), ErrorCode::disk_full);
-  EXPECT_EQ(submit_actions({exchange::CancelAll{}}), RequestPriority::cancel);
+  using namespace exchange;
+  for (const Action& action :
+       std::vector<Action>{CancelAll{}, CancelOrder{{2}}, CancelOrderById{{2}}, CancelTriggerOrder{{2}},
+                           ScheduleCancelAll{}, RevokeTradeKey{}, Sequence{9}}) {
+    EXPECT_NE(submit_actions({action}), RequestPriority::normal) << action.index();
+  }
 }
 
 class ParallelVerifierTest : public GatewayTest {

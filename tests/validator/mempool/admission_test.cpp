@@ -126,6 +126,24 @@ TEST_F(AdmissionTest, ReservesRemainWhenOtherAuthorsOverfillTheWindow) {
   EXPECT_FALSE(submit_request(kMaxRequestBytes, RequestPriority::oracle));
 }
 
+TEST_F(AdmissionTest, NoSignerTakesAnothersShareOfTheCancelReserve) {
+  const auto submit_cancel = [&](std::uint8_t signer, std::size_t size_bytes, RequestPriority priority) {
+    const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000 + ++counter);
+    return submit_entry({.request = {id, Bytes(size_bytes, signer)}, .priority = priority});
+  };
+  for (int count = 0; count < 60; ++count) ASSERT_FALSE(submit_request(10'000));
+  for (const PeerIndex author : {1, 1, 2, 2, 3}) receive_batch(make_batch(author, 250'000));
+  for (const RequestPriority priority : {RequestPriority::unmatched_cancel, RequestPriority::cancel}) {
+    while (!submit_cancel(1, 3'000, priority)) {
+    }
+    EXPECT_EQ(submit_cancel(2, 150, priority), std::nullopt);
+  }
+  for (std::uint8_t signer = 3; signer < 200; ++signer)
+    std::ignore = submit_cancel(signer, 1'000, RequestPriority::unmatched_cancel);
+  EXPECT_EQ(submit_cancel(200, 1'000, RequestPriority::unmatched_cancel), ErrorCode::overloaded);
+  EXPECT_EQ(submit_cancel(200, 1'000, RequestPriority::cancel), std::nullopt);
+}
+
 TEST_F(AdmissionTest, ShedsOrdersThenCancelsThenOraclePricesAndStaysWithinTheQuota) {
   std::size_t accepted_bytes = 0;
   while (!submit_request(10'000)) accepted_bytes += 10'000;

@@ -8,19 +8,8 @@ constexpr Duration kCleanupInterval = std::chrono::seconds{1};
 
 bool names_one_order(const exchange::Action& action) {
   return std::holds_alternative<exchange::CancelOrder>(action) ||
-         std::holds_alternative<exchange::CancelOrderById>(action);
-}
-
-bool has_open_target(const exchange::ExchangeReader& exchange, exchange::AccountId account,
-                     const exchange::Action& cancel) {
-  if (const auto* by_client_id = std::get_if<exchange::CancelOrder>(&cancel)) {
-    return exchange.find_client_order(account, by_client_id->client_order_id).has_value();
-  }
-  if (const auto* by_order_id = std::get_if<exchange::CancelOrderById>(&cancel)) {
-    const auto order = exchange.find_order(by_order_id->order_id);
-    return order && order->account == account;
-  }
-  return exchange.has_open_orders(account);
+         std::holds_alternative<exchange::CancelOrderById>(action) ||
+         std::holds_alternative<exchange::CancelTriggerOrder>(action);
 }
 
 // Whether the connection and its address each have only a few of the tracked requests, or a small share of them.
@@ -55,7 +44,7 @@ RefusedFrame describe_refusal(const exchange::RequestAdmission& verdict) {
 }  // namespace
 
 RequestPriority get_max_priority(const exchange::ExchangeConfig& config, const exchange::RequestBody& request) {
-  if (exchange::is_cancel_only(request)) return RequestPriority::cancel;
+  if (only_reduces_risk(request)) return RequestPriority::cancel;
   const bool has_only_prices = std::ranges::all_of(request.actions, [](const exchange::Action& action) {
     return std::holds_alternative<exchange::UpdateOraclePrices>(action);
   });
@@ -149,9 +138,9 @@ exchange::RequestAdmission AdmissionPolicy::check_account(const exchange::Reques
   if (load == loads_.end()) return check_request(0);
   // Most cancels are free, and few other requests.
   const auto get_pending_cost = [&](bool is_free) {
-    return is_free ? load->second.pending_free_cost : load->second.pending_cost;
+    return is_free ? load->second.get_key_load(body).pending_free_cost : load->second.pending_cost;
   };
-  const bool is_probably_free = exchange::is_cancel_only(body);
+  const bool is_probably_free = only_reduces_risk(body);
   const exchange::RequestAdmission verdict = check_request(get_pending_cost(is_probably_free));
   return verdict.is_free == is_probably_free ? verdict : check_request(get_pending_cost(verdict.is_free));
 }
@@ -166,49 +155,53 @@ RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::charge_sen
   const exchange::RequestBody& body = submission.body;
   const double rate = environment_.options.max_account_requests_per_second;
   const PublicKey& key = verdict.account ? exchange::get_account_key(body) : body.signer;
-  SenderLoad& load = loads_.try_emplace(key, SenderLoad{{rate, rate}}).first->second;
+  SenderLoad& load = loads_.try_emplace(key, rate).first->second;
+  KeyLoad& key_load = load.get_key_load(body);
   load.last_request_time = now;
   const RequestPriority max_priority = get_max_priority(environment_.get_exchange_config(), body);
-  const bool is_cancel_only = max_priority == RequestPriority::cancel;
-  if (!load.requests.take_tokens(1, now) && !(is_cancel_only && load.extra_cancel_requests.take_tokens(1, now))) {
+  const bool is_cancel = max_priority == RequestPriority::cancel;
+  if (!load.requests.take_tokens(1, now) && !(is_cancel && key_load.extra_cancel_requests.take_tokens(1, now))) {
     return make_refusal(ErrorCode::rate_limited);
   }
   const std::size_t size_bytes = submission.request.bytes.size();
   const bool has_priority =
-      is_cancel_only ? verdict.account && try_prioritize_cancel(submission, *verdict.account, load, now)
-                     : max_priority == RequestPriority::oracle && load.oracle_bytes.take_tokens(size_bytes, now);
-  if (!has_priority && environment_.admission_refusal == ErrorCode::disk_full)
-    return make_refusal(ErrorCode::disk_full);
+      is_cancel ? verdict.account && key_load.take_cancel_bytes(submission, now)
+                : max_priority == RequestPriority::oracle && load.oracle_bytes.take_tokens(size_bytes, now);
+  if (!has_priority && environment_.admission_refusal == ErrorCode::disk_full) {
+    RefusedFrame refusal = make_refusal(ErrorCode::disk_full);
+    // The sender's limit refills long before the disk has space.
+    if (max_priority != RequestPriority::normal)
+      refusal.retry_after_ms = kCleanupInterval / std::chrono::milliseconds{1};
+    return refusal;
+  }
+
+  const bool is_from_small_client = is_small_client(*submission.client->get_share(),
+                                                    environment_.listener_share->get_usage(Resource::tracked_requests));
+  // The target can be an order that the state does not include yet.
+  const bool may_have_target = verdict.is_free || load.pending_order_request_count > 0 ||
+                               load.last_order_height > environment_.get_committed_height();
+  RequestPriority priority = has_priority ? max_priority : RequestPriority::normal;
+  if (priority == RequestPriority::cancel && !may_have_target && !is_from_small_client)
+    priority = RequestPriority::unmatched_cancel;
 
   const auto cost = static_cast<std::uint32_t>(exchange::get_request_cost(body));
-  (verdict.is_free ? load.pending_free_cost : load.pending_cost) += cost;
-  if (!is_cancel_only) ++load.pending_order_request_count;
+  std::size_t& pending_cost = verdict.is_free ? key_load.pending_free_cost : load.pending_cost;
+  pending_cost += cost;
+  if (!is_cancel) ++load.pending_order_request_count;
   const std::size_t scaled_bytes = scale_optimistic_bytes(size_bytes);
-  Charge charge{{&load, {cost, !is_cancel_only, verdict.is_free}},
+  Charge charge{{&load, {&pending_cost, cost, !is_cancel}},
                 {submission.client->get_share(), Resource::optimistic_bytes, verdict.refusal ? scaled_bytes : 0},
                 size_bytes,
                 scaled_bytes,
                 submission.chain_height};
-  return std::optional{Admission{has_priority ? max_priority : RequestPriority::normal, std::move(charge),
-                                 verdict.refusal.has_value(),
-                                 is_small_client(*submission.client->get_share(),
-                                                 environment_.listener_share->get_usage(Resource::tracked_requests)),
+  return std::optional{Admission{priority, std::move(charge), verdict.refusal.has_value(), is_from_small_client,
                                  verdict.funded_action_count}};
 }
 
-bool AdmissionPolicy::try_prioritize_cancel(const Submission& submission, exchange::AccountId account, SenderLoad& load,
-                                            MonotonicTime now) const {
-  const std::span<const exchange::Action> cancels = exchange::get_payload_actions(submission.body);
-  const auto is_effective = [&](const exchange::Action& cancel) {
-    return has_open_target(environment_.state->get_exchange(), account, cancel);
-  };
-  // The target can be an order that the state does not include yet.
-  const bool can_have_new_order =
-      load.pending_order_request_count > 0 || load.last_order_height > environment_.get_committed_height();
-  if (!can_have_new_order && std::ranges::none_of(cancels, is_effective)) return false;
+bool AdmissionPolicy::KeyLoad::take_cancel_bytes(const Submission& submission, MonotonicTime now) {
   const std::size_t size_bytes = submission.request.bytes.size();
-  return load.cancel_bytes.take_tokens(size_bytes, now) ||
-         (std::ranges::none_of(cancels, names_one_order) && load.extra_cancel_all_bytes.take_tokens(size_bytes, now));
+  return cancel_bytes.take_tokens(size_bytes, now) || (std::ranges::none_of(submission.body.actions, names_one_order) &&
+                                                       extra_cancel_all_bytes.take_tokens(size_bytes, now));
 }
 
 void AdmissionPolicy::settle_charge(Charge charge, std::optional<Height> height, MonotonicTime now) {
@@ -232,7 +225,8 @@ void AdmissionPolicy::remove_expired_entries(MonotonicTime now) {
   previous_executed_bytes_ = std::exchange(executed_bytes_, 0);
   std::erase_if(loads_, [&](const auto& entry) {
     const SenderLoad& load = entry.second;
-    return load.pending_cost + load.pending_free_cost == 0 && load.last_request_time + kCleanupInterval <= now &&
+    return load.pending_cost + load.owner_key.pending_free_cost + load.trade_keys.pending_free_cost == 0 &&
+           load.last_request_time + kCleanupInterval <= now &&
            load.last_order_height <= environment_.get_committed_height();
   });
   while (!penalties_.empty() && penalties_.front().first <= now) penalties_.pop_front();

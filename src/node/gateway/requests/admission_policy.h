@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include "exchange_api/subaccounts.h"
 #include "gateway/requests/request_verifier.h"
 
 namespace furrow::gateway {
@@ -13,29 +14,48 @@ namespace furrow::gateway {
 // client's share of a budget until it executes. So no refusal that blames the request comes from a state that may lack
 // its execution. For the I/O thread only.
 class AdmissionPolicy {
-  // What one account, or one key without an account, has sent through this node.
-  struct SenderLoad {
-    TokenBucket requests;
-    TokenBucket extra_cancel_requests = requests;
-    // What one sender may send with a higher priority. Its further requests have normal priority.
-    TokenBucket oracle_bytes{128 * kKibibyte, 128 * kKibibyte};
+  // What the cancels of an account's owner key, or those of all its trade keys, have used. A stolen trade key thus
+  // cannot delay its revocation.
+  struct KeyLoad {
+    // Returns whether the request is within the limit for a higher priority.
+    [[nodiscard]] bool take_cancel_bytes(const Submission& submission, MonotonicTime now);
+
+    TokenBucket extra_cancel_requests;
     TokenBucket cancel_bytes{32 * kKibibyte, 32 * kKibibyte};
     // An account that has used that up on single cancels can still cancel all of its orders.
     TokenBucket extra_cancel_all_bytes{2 * kKibibyte, 2 * kKibibyte};
+    std::size_t pending_free_cost = 0;  // Like SenderLoad::pending_cost, of the requests that take no allowance.
+  };
+
+  // What one account, or one key without an account, has sent through this node.
+  struct SenderLoad {
+    explicit SenderLoad(double requests_per_second) : requests{requests_per_second, requests_per_second} {}
+
+    [[nodiscard]] const KeyLoad& get_key_load(const exchange::RequestBody& body) const {
+      return exchange::is_signed_by_owner(body) ? owner_key : trade_keys;
+    }
+    [[nodiscard]] KeyLoad& get_key_load(const exchange::RequestBody& body) {
+      return exchange::is_signed_by_owner(body) ? owner_key : trade_keys;
+    }
+
+    TokenBucket requests;
+    // What an oracle may send with a higher priority. Its further requests have normal priority.
+    TokenBucket oracle_bytes{128 * kKibibyte, 128 * kKibibyte};
+    KeyLoad owner_key{requests};
+    KeyLoad trade_keys{requests};
     MonotonicTime last_request_time;
     Height last_order_height;
-    // Of the requests that no committed block lists yet. Free ones take no allowance, and count separately.
+    // Of the requests that no committed block lists yet.
     std::size_t pending_cost = 0;
-    std::size_t pending_free_cost = 0;
     std::size_t pending_order_request_count = 0;
   };
 
   struct ReleaseLoad {
+    std::size_t* pending_cost;  // Within the load.
     std::uint32_t cost;
     bool is_order_request;
-    bool is_free;
     void operator()(SenderLoad* load) const {
-      (is_free ? load->pending_free_cost : load->pending_cost) -= cost;
+      *pending_cost -= cost;
       if (is_order_request) --load->pending_order_request_count;
     }
   };
@@ -88,8 +108,6 @@ class AdmissionPolicy {
   [[nodiscard]] RefusalOr<std::optional<Admission>> charge_sender(const Submission& submission,
                                                                   const exchange::RequestAdmission& verdict,
                                                                   MonotonicTime now);
-  [[nodiscard]] bool try_prioritize_cancel(const Submission& submission, exchange::AccountId account, SenderLoad& load,
-                                           MonotonicTime now) const;
 
   const Environment& environment_;
   // A sender has an entry until the state includes its requests and its buckets have refilled.

@@ -6,10 +6,12 @@ namespace {
 // Cancels and oracle prices may fill this multiple of the window.
 constexpr double kPriorityWindowScale = 1.1;
 // For each RequestPriority, the share of this validator's quotas and budget at its peers that it may fill.
-constexpr std::array kQuotaShares{0.85, 0.92, 0.98};
+constexpr std::array kQuotaShares{0.85, 0.89, 0.92, 0.98};
 // The same two for the orders of small clients.
 constexpr double kSmallClientWindowScale = 1.05;
 constexpr double kSmallClientQuotaShare = 0.89;
+// Through their reserve, cancels can displace this share of what the validator's clients commit.
+constexpr double kCancelCommitShare = 0.5;
 
 double get_quota_share(const SubmitRequests::Entry& entry) {
   return std::max(kQuotaShares.at(static_cast<std::size_t>(entry.priority)),
@@ -68,21 +70,30 @@ std::optional<ErrorCode> Admission::admit_request(const SubmitRequests::Entry& e
 }
 
 bool Admission::take_window_space(const SubmitRequests::Entry& entry, MonotonicTime now) {
-  if (entry.priority == RequestPriority::normal) {
-    if (!entry.is_from_small_client) return window_.has_capacity(1);
-    return window_.has_capacity(kSmallClientWindowScale) || take_reserve(small_client_reserve_us_, entry, now);
+  const std::size_t size_bytes = entry.request.bytes.size();
+  const auto take_reserve = [&](FairReserve& reserve, double min_bytes_per_s = 0) {
+    return reserve.take_bytes(read_signer(entry.request.bytes), size_bytes,
+                              std::max(compute_reserve_bytes_per_s(), min_bytes_per_s), now);
+  };
+  switch (entry.priority) {
+    case RequestPriority::normal:
+      if (!entry.is_from_small_client) return window_.has_capacity(1);
+      return window_.has_capacity(kSmallClientWindowScale) || take_reserve(small_client_reserve_);
+    case RequestPriority::unmatched_cancel:
+      return window_.has_capacity(1) || take_reserve(unmatched_cancel_reserve_);
+    case RequestPriority::cancel:
+      return window_.has_capacity(kPriorityWindowScale) ||
+             take_reserve(cancel_reserve_, kCancelCommitShare * window_.get_own_commit_bytes_per_s());
+    case RequestPriority::oracle:
+      return window_.has_capacity(kPriorityWindowScale) || oracle_reserve_.take_tokens(size_bytes, now);
   }
-  if (window_.has_capacity(kPriorityWindowScale)) return true;
-  if (entry.priority == RequestPriority::oracle) return oracle_reserve_.take_tokens(entry.request.bytes.size(), now);
-  return take_reserve(cancel_reserve_us_, entry, now);
+  return false;
 }
 
-bool Admission::take_reserve(TokenBucket& reserve_us, const SubmitRequests::Entry& entry, MonotonicTime now) const {
-  if (reserve_us.is_in_debt(now)) return false;
-  // All validators' reserves together must stay well below the capacity, however low that is.
-  const std::size_t network_bytes = entry.request.bytes.size() * view_.context.chain.get_validator_count();
-  reserve_us.charge_tokens((kCancelReservePeriod * network_bytes / window_.get_size_bytes()).count(), now);
-  return true;
+// All validators' reserves together must stay well below the capacity, however low that is.
+double Admission::compute_reserve_bytes_per_s() const {
+  const std::chrono::duration<double> period = kReservePeriod * view_.context.chain.get_validator_count();
+  return static_cast<double>(window_.get_size_bytes()) / period.count();
 }
 
 void Admission::report_change(NextDeadline& deadline) {

@@ -4,6 +4,7 @@
 
 #include "common/token_bucket.h"
 #include "mempool/entry/admission_window.h"
+#include "mempool/entry/fair_reserve.h"
 #include "mempool/entry/signer_limiter.h"
 
 namespace furrow::mempool {
@@ -12,8 +13,8 @@ namespace furrow::mempool {
 // the window. How far this validator's own execution lags does not matter.
 class Admission {
  public:
-  // To a full window, the cancels of all validators may add its size in this time. So may their small clients.
-  static constexpr Duration kCancelReservePeriod = std::chrono::seconds{4};
+  // To a full window, each kind of FairReserve may add its size in this time, summed over all validators.
+  static constexpr Duration kReservePeriod = std::chrono::seconds{4};
   // What oracle prices may add at each validator, per second and in one burst.
   static constexpr std::size_t kOracleReserveBytes = 128 * kKibibyte;
   // After a pause of this process, its links and the chain's health have this long to become current.
@@ -51,7 +52,7 @@ class Admission {
   [[nodiscard]] std::optional<ErrorCode> find_refusal(const SubmitRequests::Entry& entry, MonotonicTime now) const;
   [[nodiscard]] bool is_within_peer_quotas(double share, MonotonicTime now) const;
   [[nodiscard]] bool take_window_space(const SubmitRequests::Entry& entry, MonotonicTime now);
-  [[nodiscard]] bool take_reserve(TokenBucket& reserve_us, const SubmitRequests::Entry& entry, MonotonicTime now) const;
+  [[nodiscard]] double compute_reserve_bytes_per_s() const;
 
   const NetworkView& view_;
   const OpenRequests& requests_;
@@ -61,8 +62,9 @@ class Admission {
   ChainHealth health_ = ChainHealth::no_quorum;
   DiskStatus disk_;
   MonotonicTime resume_end_time_ = MonotonicTime::min();
-  TokenBucket cancel_reserve_us_ = make_pacer(Duration::period::den, std::chrono::seconds{1});
-  TokenBucket small_client_reserve_us_ = cancel_reserve_us_;
+  FairReserve cancel_reserve_;
+  FairReserve unmatched_cancel_reserve_;
+  FairReserve small_client_reserve_;
   TokenBucket oracle_reserve_{kOracleReserveBytes, kOracleReserveBytes};
   std::optional<ErrorCode> reported_refusal_ = ErrorCode::recovering;
   std::map<PeerIndex, AdmissionReport> follower_reports_;  // The last to each follower that has ever had a link.

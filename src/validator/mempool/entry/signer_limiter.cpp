@@ -57,8 +57,8 @@ SignerLimiter::Payers SignerLimiter::identify_payers(const SubmitRequests::Entry
   Payers payers{signer_hash, hasher_(Hash{}), signer_hash};
   bool is_cancel = entry.priority == RequestPriority::cancel;
   if (SignedRequest request; !check_request_form(entry.request.bytes, request)) {
-    // A cancel has no priority if the gateway's state lacks its order.
-    is_cancel = exchange::is_cancel_only(request.body);
+    // A cancel has no priority beyond its account's limit.
+    is_cancel = only_reduces_risk(request.body);
     // Any key can name an owner, so only a gateway's check links the two. The debt of an account's trade keys must not
     // block its owner key, which revokes them.
     const PublicKey& account_key = exchange::get_account_key(request.body);

@@ -1,0 +1,39 @@
+# Admission of requests that only reduce risk
+
+Status: current.
+
+## Problem
+
+[Cancels were refused](bugs/cancels-refused.md) when a trader needed them most. Priority depended on finding the cancel's target in the state. That test lacked a case for each new kind of cancel, and it cannot be right
+for a session, whose later cancels wait for an earlier one whether or not it removes anything.
+
+## The rule
+
+1. **The form decides.** A request of only cancels and revocations, or a no-op, passes a nearly full disk and may exceed the admission window. These are also all that a client's cancel waits for.
+2. **A sender uses up only its own limit.** At the gateway, an account's owner key has limits apart from its trade keys. In the mempool, signers share a reserve equally: a signer's unrepaid use may not exceed what is left.
+3. **A reserve has no debt.** A request that does not fit is refused, and use is counted in fractions of the capacity, so a shrinking window leaves none either.
+
+The state only ranks. A cancel that seems to remove nothing, from a client with many undecided requests, has a reserve of its own, and no share of the margin above the window.
+
+## Options
+
+All but the last were rejected by reasoning, without a trial.
+
+| Option | Verdict |
+|---|---|
+| Add trigger orders and revocations to the search for a target | It leaves the cancel of a filled order, which blocks its session |
+| One rank for every cancel | 45% of the usual flow are cancels. An open-loop client keeps sending them for refused orders, so above 2.2 times the capacity they alone fill the window. No order gets in, and real cancels compete with them |
+| 32 KiB/s for each account, without a shared limit | Accounts are cheap. [A fixed 64 KiB/s for each validator](overload-detection.md) already left 26,600 orders unresolved |
+| A fixed limit on each validator's uncommitted cancels | It needs 32 KiB to be useful, which is 3.2 MB on 100 validators, or 25 times the least window |
+| Equal shares at the former rate, a quarter of the window a second | The trader's cancels pass, but that is 3.3 KB/s on ten validators, and the market maker sends 27 KB/s |
+| **Equal shares, at that rate or half of what the validator's clients commit** | Chosen. Cancels displace orders instead of adding to them, so the sum stays below the capacity |
+
+A reduce-only order has no priority. It takes liquidity, so a trader would use it to get ahead of other takers in an overload.
+
+## Result and cost
+
+In `one_account_takes_cancel_reserve`, all 100 of the trader's cancels commit, and 184 of the market maker's 200.
+
+- Cancels that remove nothing now use the space of a nearly full disk, as far as their accounts' allowances pay for them. They shorten the time until the node refuses everything.
+- A reserve holds at least 8 KiB. At that size, about 60 signers that each take all they can exhaust it at one validator, and a small client's request above 8 KiB gets only the margin of the window.
+- A validator of 0.5.0 gives no priority to a follower's revocations, or to its cancels of the lower rank.
