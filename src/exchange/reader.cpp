@@ -63,10 +63,6 @@ class ViewReader final : public ExchangeReader {
     return make_account_info(config_, std::move(records), globals_.time_ms);
   }
 
-  [[nodiscard]] bool has_open_orders(AccountId account) const override {
-    return has_account(account) && state_->accounts.get_account(view_, account).order_count != 0;
-  }
-
   [[nodiscard]] OrderPage list_open_orders(AccountId account, ClientOrderId cursor, std::size_t limit) const override {
     OrderPage page;
     if (!has_account(account)) return page;

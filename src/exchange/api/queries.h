@@ -160,9 +160,6 @@ class ExchangeReader {
   // Returns at most `limit` open orders whose client_order_id is `cursor` or above.
   [[nodiscard]] virtual OrderPage list_open_orders(AccountId account, ClientOrderId cursor,
                                                    std::size_t limit) const = 0;
-  [[nodiscard]] virtual bool has_open_orders(AccountId account) const {
-    return !list_open_orders(account, {}, 1).orders.empty();
-  }
   // Both find open orders only.
   [[nodiscard]] virtual std::optional<OrderInfo> find_order(OrderId order_id) const = 0;
   [[nodiscard]] virtual std::optional<OrderInfo> find_client_order(AccountId account, ClientOrderId id) const = 0;
