@@ -194,6 +194,18 @@ void fail_on_violations(const std::vector<std::string>& violations) {
   if (!violations.empty()) fail_command(ExitCode::verification_failure, make_error("{}", fmt::join(violations, "; ")));
 }
 
+// A validator that diverges exits, and then is merely unreachable. One that was killed from outside is an injected
+// fault.
+std::vector<std::string> list_failed_validators(std::optional<ScopedLocalnet>& localnet) {
+  std::vector<std::string> failures;
+  if (!localnet) return failures;
+  for (const localnet::ProcessExit& exit : localnet->reap_exited_validators()) {
+    log_message(LogLevel::warning, "{}", exit.description);
+    if (exit.is_failure) failures.push_back(exit.description);
+  }
+  return failures;
+}
+
 void run_bench(const CLI::App& command, BenchArguments& arguments) {
   complete_arguments(arguments);
   const std::atomic<bool>& is_cancelled = catch_stop_signals();
@@ -201,16 +213,16 @@ void run_bench(const CLI::App& command, BenchArguments& arguments) {
   if (needs_new_localnet(command, arguments.cluster)) localnet.emplace(arguments.localnet, is_cancelled);
   load::Cluster cluster = localnet ? localnet->read_cluster() : read_running_cluster(arguments.cluster);
   const auto outcome = load::run_benchmark(cluster, arguments.benchmark, is_cancelled);
-  for (const Error& error : localnet ? localnet->reap_exited_validators() : std::vector<Error>{}) {
-    log_message(LogLevel::warning, "{}", error.message);
-  }
   if (!outcome || !*outcome) {
     std::vector<std::string> violations = load::list_answer_violations(cluster, arguments.benchmark);
+    std::ranges::copy(list_failed_validators(localnet), std::back_inserter(violations));
     if (!violations.empty() && !outcome) violations.push_back(outcome.error().message);
     fail_on_violations(violations);
   }
-  const auto result = unwrap_or_fail(outcome, ExitCode::failure);
+  auto result = unwrap_or_fail(outcome, ExitCode::failure);
   if (!result) return;
+  std::ranges::copy(list_failed_validators(localnet), std::back_inserter(result->measurement.violations));
+  result->summary["violations"] = json::to_json(result->measurement.violations);
   print_summary(result->summary);
   if (!arguments.report_file.empty()) {
     unwrap_or_fail(load::write_report(arguments.report_file, result->summary, result->measurement), ExitCode::failure);

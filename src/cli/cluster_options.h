@@ -30,7 +30,9 @@ class ScopedLocalnet {
 
   [[nodiscard]] load::Cluster read_cluster() const;
   [[nodiscard]] const std::filesystem::path& get_directory() const { return directory_; }
-  [[nodiscard]] std::vector<Error> reap_exited_validators() { return localnet_->reap_exited_validators(); }
+  [[nodiscard]] std::vector<localnet::ProcessExit> reap_exited_validators() {
+    return localnet_->reap_exited_validators();
+  }
 
  private:
   struct DirectoryRemover {

@@ -19,7 +19,7 @@ void run_localnet(const localnet::LocalnetOptions& options) {
              validators.front().api_url, (options.network.directory / "localnet.json").string());
   std::fflush(stdout);
   while (!stop_signals.wait_for_signal(kReapInterval)) {
-    for (const Error& exit : cluster->reap_exited_validators()) fmt::print(stderr, "furrow: {}\n", exit.message);
+    for (const auto& exit : cluster->reap_exited_validators()) fmt::print(stderr, "furrow: {}\n", exit.description);
   }
 }
 

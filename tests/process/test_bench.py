@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from localnet import TIMEOUT_S, ExitCode, Localnet, make_command, run_furrow
+from localnet import TIMEOUT_S, ExitCode, Localnet, Validator, make_command, run_furrow
 
 HISTORY_HEADER = b"furrow.history.v1\n"
 HISTORY_RECORD_HEADER = struct.Struct("<BHqI")
@@ -114,6 +114,23 @@ def test_bench_fails_if_endpoint_has_other_state_hash(start_localnet: Callable[.
         "bench", "--endpoints", endpoints, *arguments, expected_exit_code=ExitCode.VERIFICATION_FAILURE
     )
     assert f"differs from the certified one on {other_validator.api_url}" in result.stderr
+
+
+@pytest.mark.parametrize(("signal_number", "exit_code"), [(signal.SIGABRT, 7), (signal.SIGKILL, 0)])
+def test_bench_fails_if_its_validator_crashes_but_not_if_it_is_killed(tmp_path, signal_number, exit_code) -> None:
+    options = ("--rate", 200, "--resting-orders", 1000, "--markets", 8, "--block-interval-ms", 50, "--duration-s", 600)
+    command = make_command("bench", "--directory", tmp_path, *options)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as bench:
+        try:
+            next(line for line in bench.stderr if "mean latency" in line)
+            validator = Validator(json.loads((tmp_path / "localnet.json").read_text())["validators"][3])
+            validator.kill_process(signal_number)
+            bench.send_signal(signal.SIGINT)
+            violations = json.loads(bench.communicate(timeout=TIMEOUT_S)[0])["violations"]
+        finally:
+            bench.kill()
+    assert bench.returncode == exit_code
+    assert [text.split(";")[0] for text in violations] == (["validator 3 was killed by signal 6"] if exit_code else [])
 
 
 def assert_exchange_invariants(localnet: Localnet) -> None:

@@ -6,6 +6,7 @@
 
 #include "client/http_client.h"
 #include "common/clock.h"
+#include "common/log.h"
 #include "load/final_check.h"
 #include "load/liquidation_scenario.h"
 #include "load/load_runner.h"
@@ -155,6 +156,10 @@ class Benchmark {
     if (!check.disagreeing.empty() && !options_.tolerate_lies) {
       measurement.violations.push_back(fmt::format("the state hash at height {} differs from the certified one on {}",
                                                    check.height, fmt::join(check.disagreeing, ", ")));
+    }
+    if (!check.unreachable.empty()) {
+      log_message(LogLevel::warning, "{} cannot be reached; a validator that diverges exits with code 6",
+                  fmt::join(check.unreachable, ", "));
     }
     std::ranges::copy_if(cluster_.endpoints, std::back_inserter(agreeing_endpoints_),
                          std::bind_front(&StateHashCheck::is_agreeing, &check));

@@ -64,11 +64,13 @@ Result<pid_t> spawn_process(const std::vector<std::string>& command, const std::
   return pid;
 }
 
-std::optional<std::string> reap_process(pid_t pid) {
+std::optional<ProcessExit> reap_process(pid_t pid) {
   int status = 0;
   if (waitpid(pid, &status, WNOHANG) == 0) return std::nullopt;
-  return WIFSIGNALED(status) ? fmt::format("was killed by signal {}", WTERMSIG(status))
-                             : fmt::format("exited with code {}", WEXITSTATUS(status));
+  if (!WIFSIGNALED(status))
+    return ProcessExit{fmt::format("exited with code {}", WEXITSTATUS(status)), WEXITSTATUS(status) != 0};
+  const int signal = WTERMSIG(status);
+  return ProcessExit{fmt::format("was killed by signal {}", signal), signal != SIGKILL && signal != SIGTERM};
 }
 
 }  // namespace furrow::localnet

@@ -24,7 +24,12 @@ struct SchedulingOptions {
 [[nodiscard]] Result<pid_t> spawn_process(const std::vector<std::string>& command, const std::string& log_file,
                                           const SchedulingOptions& scheduling);
 
-// If the child has ended, reaps it and says how, as in "exited with code 3".
-[[nodiscard]] std::optional<std::string> reap_process(pid_t pid);
+struct ProcessExit {
+  std::string description;  // As in "exited with code 3".
+  bool is_failure = false;  // It neither exited with code 0 nor was ended by SIGKILL or SIGTERM.
+};
+
+// If the child has ended, reaps it and says how.
+[[nodiscard]] std::optional<ProcessExit> reap_process(pid_t pid);
 
 }  // namespace furrow::localnet

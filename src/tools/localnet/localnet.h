@@ -60,8 +60,8 @@ class Localnet {
   // Fails if a validator exits, `timeout` passes or `is_cancelled` returns true.
   [[nodiscard]] Result<void> wait_until_ready(Duration timeout = kDefaultReadyTimeout,
                                               const std::function<bool()>& is_cancelled = {});
-  // Returns one message for each child that has exited since the last call. Nothing is restarted.
-  [[nodiscard]] std::vector<Error> reap_exited_validators();
+  // Describes each child that has exited since the last call. Nothing is restarted.
+  [[nodiscard]] std::vector<ProcessExit> reap_exited_validators();
   [[nodiscard]] const LocalnetDescription& get_description() const { return description_; }
 
  private:
