@@ -8,6 +8,9 @@
 
 namespace furrow::exchange {
 
+// A stale market's initial margin grows by the whole mark price in this time.
+inline constexpr std::uint32_t kStaleRampSeconds = 3'600;
+
 [[nodiscard]] inline MarketStatus get_initial_status(const ExchangeConfig& config) {
   return config.is_initial_price_tradable || config.oracle_keys.empty() ? MarketStatus::active : MarketStatus::stale;
 }
@@ -23,7 +26,6 @@ namespace furrow::exchange {
 
 [[nodiscard]] inline LotValues make_lot_values(const MarketConfig& config, const Market& market,
                                                Amount min_position_margin) {
-  constexpr std::uint32_t kStaleRampSeconds = 3'600;
   const std::uint64_t mark_price = market.mark_price.value;
   const auto compute_margin = [&](std::uint64_t rate_ppm) {
     return static_cast<std::int64_t>(((mark_price * rate_ppm) + kPartsPerMillion - 1) / kPartsPerMillion);

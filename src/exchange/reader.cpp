@@ -32,7 +32,9 @@ class ViewReader final : public ExchangeReader {
     const bool is_free = releases_resources(*state_, view_, *id, request);
     time_ms = std::max(time_ms, globals_.time_ms);
     const Account& account = state_->accounts.get_account(view_, *id);
-    const Int128 min_equity = state_->portfolios.estimate_surplus(view_, account, MarginLevel::none);
+    Int128 min_equity = state_->portfolios.estimate_surplus(view_, account, MarginLevel::none);
+    // The cache gives no useful bound after a restore or a large move of prices.
+    if (min_equity < std::max<Int128>(account.collateral / 2, 0)) min_equity = compute_risk(*id, account).equity;
     Allowance allowance{state_->amounts, account, min_equity, time_ms};
     const Payment payment{compute_allowance_cost(*state_, view_, request, time_ms, needs_session_record),
                           get_allowance_access(request), is_free};

@@ -9,6 +9,7 @@
 #include "v2/v2_exchange.h"
 #include "v4/chain_state.h"
 #include "v4/import.h"
+#include "v4/state.h"
 
 namespace furrow::migration {
 namespace {
@@ -141,6 +142,9 @@ class Version4Rules final : public FrozenRules {
     frozen::rules::import_records(state_->exchange, imported_state->exchange, runner);
   }
 
+  void replay_margin_errors(const std::function<bool()>& accept_margin_error) override {
+    state_->exchange.get_state().portfolios.replay_margin_errors(accept_margin_error);
+  }
   [[nodiscard]] ExportedState export_state() const override {
     return {state_->export_records(), state_->request_log.list_requests()};
   }

@@ -60,6 +60,17 @@ TEST_F(DerivedStateTest, WithdrawalAboveTheWithdrawableAmountIsRejectedWhileStal
               ElementsAre(RejectReason::insufficient_margin));
 }
 
+TEST_F(DerivedStateTest, FundedActionsSurviveARestore) {
+  start_with_dollars({50'000, 50'000});
+  open_position(0, 1, 0, kMarkPrice, kLots);
+  const RequestBody request{.signer = make_key(0), .expiry_ms = block_.time_ms, .actions = {CancelOrder{{1}}}};
+  const auto count_funded_actions = [&](const Chain& chain) {
+    return chain.create_reader()->check_request(request, block_.time_ms, 0).funded_action_count;
+  };
+  EXPECT_GT(count_funded_actions(*chain_), 1'000);
+  EXPECT_EQ(count_funded_actions(*chain_->restore_snapshot(2)), count_funded_actions(*chain_));
+}
+
 // Cheap markets become stale and recover at random, while accounts at their margin quote beyond the oracle prices and
 // withdraw. The chain verifies each use of a cache, and its replica is restored at random heights.
 TEST_F(DerivedStateTest, CachesHoldWhileCheapMarketsBecomeStaleAndRecover) {

@@ -23,6 +23,7 @@ from pathlib import Path
 from typing import Any
 
 import furrow
+from archive import clean_member
 
 OLD_BINARY = str(Path(sys.argv[1]).resolve())
 RULES_VERSION = int(sys.argv[2])
@@ -198,13 +199,6 @@ def run_network(directory: Path) -> dict[str, Any]:
 def export_records(directory: Path, kind: str) -> list[Any]:
     location = ("--data-directory", directory / "validator-0/data", "--genesis", directory / "genesis.json")
     return [json.loads(line) for line in run_furrow("inspect", kind, *location).splitlines()]
-
-
-def clean_member(member: tarfile.TarInfo) -> tarfile.TarInfo | None:
-    """Drops what describes the machine: owners, console output and the list of processes."""
-    member.uid, member.gid, member.uname, member.gname = 0, 0, "", ""
-    path = Path(member.name)
-    return None if path.name == "localnet.json" or (path.suffix == ".log" and "data" not in path.parts) else member
 
 
 def write_archive() -> None:

@@ -43,8 +43,9 @@ def is_subset(old: Any, new: Any) -> bool:
 
 
 class OldNetwork:
-    def __init__(self, directory: Path, stack: ExitStack, rules_version: int) -> None:
-        with tarfile.open(REPOSITORY_DIRECTORY / f"tests/migration/version{rules_version}_network.tar.xz") as archive:
+    def __init__(self, directory: Path, stack: ExitStack, rules_version: int, archive_name: str = "") -> None:
+        archive_name = archive_name or f"version{rules_version}_network"
+        with tarfile.open(REPOSITORY_DIRECTORY / f"tests/migration/{archive_name}.tar.xz") as archive:
             archive.extractall(directory)
         self.rules_version = rules_version
         self.directory = directory

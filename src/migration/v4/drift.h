@@ -1,15 +1,16 @@
 #pragma once
 
-#include "state/table.h"
 #include "v4/market.h"
+#include "v4/pool.h"
 
 namespace furrow::frozen::exchange {
 
 using Drift = std::uint64_t;
 inline constexpr Drift kUnitDrift = 1ULL << 32U;  // 100%.
 
-// A derived bound on how far all markets have moved. Between two calls of get_drift(), no lot's value minus its margin
-// changes by more than their difference plus kMaxError, as a fraction of its mark price. Every change increases it.
+// A derived bound on how far all markets have moved. From a call of start_measurement() to any later get_drift(), no
+// lot's value minus its margin changes by more than their difference plus kMaxError, as a fraction of its mark price.
+// Every change increases it.
 //
 // Within an epoch the drift grows only to the largest distance of any market from where it began the epoch. A random
 // walk therefore adds the square root of what the sum of its steps would.
@@ -33,10 +34,12 @@ class DriftTracker {
     if (origins_.get(id.value).epoch_tag != tag) origins_.mutate(id.value) = {tag, old_values};
     epoch.drift = std::max(epoch.drift + 1, compute_distance(origins_.get(id.value).values, values));
   }
-  // Call this between record_change() and get_drift().
-  void finish_changes() {
-    if (const Epoch epoch = epoch_.get(0); epoch.drift > kEpochDrift)
+  // Returns get_drift(). A market can move by twice the epoch's drift without raising it, so this ends an epoch whose
+  // drift exceeds half of kMaxError.
+  Drift start_measurement() {
+    if (const Epoch epoch = epoch_.get(0); epoch.drift > kEpochDrift) [[unlikely]]
       epoch_.mutate(0) = {epoch.earlier_drift + epoch.drift, 0};
+    return get_drift(kNewestLayer);
   }
 
  private:

@@ -38,7 +38,6 @@ void Markets::sample_markets(const std::function<std::optional<Price>(MarketId, 
     if (get_status(kNewestLayer, id) == MarketStatus::stale) count_stale_second(id);
     sample_premium(id);
   }
-  drift_.finish_changes();
 }
 
 void Markets::start_funding_interval(UnixTimeMs time_ms) {
@@ -57,7 +56,6 @@ void Markets::apply_funding(UnixTimeMs time_ms, std::vector<Event>& events) {
     if (rate_ppm != 0) store_market(id, market);
     if (market.is_stale == 0) events.emplace_back(FundingApplied{id, rate_ppm, market.funding_index});
   }
-  drift_.finish_changes();
 }
 
 }  // namespace furrow::frozen::exchange

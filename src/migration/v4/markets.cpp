@@ -112,7 +112,6 @@ void Markets::update_oracle_prices(UnixTimeMs time_ms, std::vector<Event>& event
     }
     if (market != old_market) store_prices(id, market, events);
   }
-  drift_.finish_changes();
   work_->market_count += ids.size();
 }
 
@@ -146,7 +145,6 @@ std::int64_t Markets::move_mark_prices(StepFraction fraction, std::vector<Event>
       extensions_->mark_remainders.mutate(id.value) = step % kRemainderScale;
     store_prices(id, market, events);
   }
-  drift_.finish_changes();
   work_->market_count += ids.size();
   return std::ssize(ids);
 }

@@ -30,6 +30,8 @@ struct StepFraction {
 // Oracle prices, mark prices and pauses (markets.cpp), and funding (funding.cpp).
 class Markets {
  public:
+  static constexpr std::uint32_t kStaleRampSeconds = 3'600;
+
   // `config` and the last three arguments outlive this object. `extensions` is constructed later.
   Markets(state::Store& store, const ExchangeConfig& config, const ResourceAmounts& amounts, WorkCounts& work,
           const BlockOptions& options, MarketExtensions& extensions);
@@ -59,6 +61,7 @@ class Markets {
   [[nodiscard]] Drift get_drift(const Source& source) const {
     return drift_.get_drift(source);
   }
+  Drift start_drift_measurement() { return drift_.start_measurement(); }
   [[nodiscard]] MarketInfo describe_market(const state::View& view, MarketId id) const;
   // Returns the most aggressive price up to `price` at which an incoming order on `side` may fill or rest.
   [[nodiscard]] Price clamp_to_band(MarketId id, Side side, Price price) const {
@@ -121,7 +124,6 @@ class Markets {
   };
 
   [[nodiscard]] LotValues compute_lot_values(MarketId id, const Market& market) const {
-    constexpr std::uint32_t kStaleRampSeconds = 3'600;
     const MarketConfig& config = config_->markets[id.value];
     const std::uint64_t mark_price = market.mark_price.value;
     const auto compute_margin = [&](std::uint64_t rate_ppm) {
@@ -137,7 +139,6 @@ class Markets {
             min_position_margin_};
   }
   [[nodiscard]] MarketStatus get_reported_status(MarketId id) const;
-  // The caller of these three finishes the changes of drift_.
   void store_market(MarketId id, const Market& market);
   void store_prices(MarketId id, Market market, std::vector<Event>& events);
   void count_stale_second(MarketId id);

@@ -25,8 +25,8 @@ Int128 Portfolios::Valuation::estimate_surplus(Int128 collateral, MarginLevel le
   return surplus - static_cast<Int128>(Uint128{exposure} * error_rate / kUnitDrift) - 1;
 }
 
-Portfolios::Portfolios(state::Store& store, const ExchangeLimits& limits, const Markets& markets,
-                       const Positions& positions, WorkCounts& work)
+Portfolios::Portfolios(state::Store& store, const ExchangeLimits& limits, Markets& markets, const Positions& positions,
+                       WorkCounts& work)
     : markets_{&markets},
       positions_{&positions},
       work_{&work},
@@ -42,7 +42,8 @@ void Portfolios::record_change(AccountHandle account, const PositionChange& chan
   if (account->portfolio == kNoSlot) add_portfolio(account, {}, {});
   request_margin_check(*account.record);
   Valuation& valuation = valuations_.mutate(account->portfolio);
-  if (account->has_position == 0) valuation = {.drift = markets_->get_drift(kNewestLayer)};
+  const Drift drift = markets_->start_drift_measurement();
+  if (account->has_position == 0) valuation = {.drift = drift};
   std::uint32_t& position_count = portfolios_.mutate(account->portfolio).position_count;
   if (change.old_position.is_used()) {
     valuation.risk.add_position(change.old_position, values, -1);
@@ -66,7 +67,7 @@ Height Portfolios::record_fill(AccountHandle account, const PositionChange& chan
 }
 
 void Portfolios::refresh_valuation(const Account& account) {
-  const Drift drift = markets_->get_drift(kNewestLayer);
+  const Drift drift = markets_->start_drift_measurement();
   if (account.has_position == 0 || valuations_.get(account.portfolio).drift == drift) return;
   const Portfolio& portfolio = portfolios_.get(account.portfolio);
   if (portfolio.position_count >= kMinPrefetchedPositionCount) positions_->prefetch_positions({portfolio.account});
@@ -76,6 +77,18 @@ void Portfolios::refresh_valuation(const Account& account) {
   });
   valuations_.mutate(account.portfolio) = valuation;
   work_->position_count += portfolio.position_count;
+}
+
+Int128 Portfolios::compute_max_margin_error(const Account& account) const {
+  Int128 error = 0;
+  if (account.has_position == 0) return error;
+  positions_->visit_positions(kNewestLayer, portfolios_.get(account.portfolio).account, [&](const Position& position) {
+    const auto market = markets_->get_market(kNewestLayer, position.get_market());
+    if (market.stale_seconds != 0)
+      error += Int128{get_magnitude(position.size)} *
+               divide_rounding_up(market.mark_price.value, Markets::kStaleRampSeconds);
+  });
+  return error;
 }
 
 AccountRisk Portfolios::compute_risk(const Account& account) {

@@ -52,7 +52,7 @@ class Portfolios {
   static constexpr Slot kFirstSlot = 1;
 
   // `markets`, `positions` and `work` outlive this object.
-  Portfolios(state::Store& store, const ExchangeLimits& limits, const Markets& markets, const Positions& positions,
+  Portfolios(state::Store& store, const ExchangeLimits& limits, Markets& markets, const Positions& positions,
              WorkCounts& work);
 
   [[nodiscard]] Slot get_end_slot() const { return kFirstSlot + portfolios_.get_used_count(); }
@@ -90,7 +90,14 @@ class Portfolios {
   [[nodiscard]] bool has_free_equity(const Account& account, MarginLevel level, Int128 required) {
     if (estimate_surplus(kNewestLayer, account, level) >= required) return true;
     refresh_valuation(account);
-    return estimate_surplus(kNewestLayer, account, level) >= required;
+    const Int128 deficit = required - estimate_surplus(kNewestLayer, account, level);
+    return deficit <= 0 || (accept_margin_error_ && level == MarginLevel::initial &&
+                            deficit <= compute_max_margin_error(account) && accept_margin_error_());
+  }
+  // While it is set, `accept_margin_error` decides each failed check that the cache of a release up to 0.5.0 could have
+  // passed.
+  void replay_margin_errors(std::function<bool()> accept_margin_error) {
+    accept_margin_error_ = std::move(accept_margin_error);
   }
 
   // Advances `scan` while its budget is positive, and stops at an account that is below its maintenance margin.
@@ -120,6 +127,8 @@ class Portfolios {
   static_assert(kMaxMarketCount < 1U << SafetyBound::kDriftShift);
 
   void refresh_valuation(const Account& account);
+  // That cache could miss one second's increase of each stale market's initial margin.
+  [[nodiscard]] Int128 compute_max_margin_error(const Account& account) const;
   // `account` has its maintenance margin by estimate_surplus().
   [[nodiscard]] Drift compute_safe_drift_limit(const Account& account) const;
   void prefetch_margin_checks(const Accounts& accounts, Slot slot, Drift coarse_drift, MarginScan& scan) const;
@@ -127,9 +136,10 @@ class Portfolios {
   PrefetchBatch<AccountId> prefetch_revaluations(const Accounts& accounts, PrefetchBatch<AccountId> ids,
                                                  MarginLevel level) const;
 
-  const Markets* markets_;
+  Markets* markets_;
   const Positions* positions_;
   WorkCounts* work_;
+  std::function<bool()> accept_margin_error_;
   HashedPool<Portfolio> portfolios_;
   state::DerivedTable<Valuation> valuations_;
   state::DerivedTable<SafetyBound> safety_bounds_;

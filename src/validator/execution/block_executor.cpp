@@ -84,6 +84,7 @@ void BlockExecutor::discard_block() {
 void BlockExecutor::order_requests(const BlockInput& input) {
   std::size_t request_count = 0;
   for (const auto& check : input.checks) request_count += check->requests.size();
+  exchange_.replay_margin_errors(input.accept_margin_error);
   TaskRunner serial_runner;
   order_.order_requests(input, input.is_parallel ? *options_.executor_runner : serial_runner, requests_);
   if (input.is_parallel) pipeline_input_ = input;

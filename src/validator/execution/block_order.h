@@ -88,6 +88,6 @@ class BlockOrder {
 // block.
 [[nodiscard]] std::vector<RequestsSkipped::BatchOutcomes> list_skipped_requests(
     const BlockInput& input, std::span<const OrderedRequest> requests, const ReplayFilter& filter,
-    const exchange::Exchange& exchange);
+    exchange::Exchange& exchange);
 
 }  // namespace furrow::execution

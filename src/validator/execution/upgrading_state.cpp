@@ -21,6 +21,7 @@ class LegacyState final : public StateMachine {
   [[nodiscard]] BlockOutput end_block(const BlockInput& input) override {
     ResultsBuilder results;
     std::vector<std::uint32_t> invalid_signature_indexes = input.invalid_signature_indexes;
+    rules_->replay_margin_errors(input.accept_margin_error);
     rules_->execute_block(input.full_block, invalid_signature_indexes,
                           std::bind_front(&ResultsBuilder::add_encoded_receipt, &results));
     return {store_->seal_block_layer(results.take_pages()), std::move(invalid_signature_indexes)};

@@ -1,0 +1,90 @@
+"""Writes stopped_network.tar.xz, the directory of a localnet that the margin cache of release 0.5.0 has stopped.
+
+    PYTHONPATH=OLD/clients/python/src:tests/process FURROW_BINARY=OLD/build/release/furrow datefudge 2024-01-01 \\
+        /usr/bin/python3 tests/migration/write_stopped_network.py
+
+OLD is a built checkout of that release. It pays a withdrawal above the withdrawable amount, after which its validators
+exit at every start. Validator 3 misses that block. The keys are random and serve this network alone.
+"""
+
+import json
+import signal
+import subprocess
+import tarfile
+import tempfile
+import time
+from pathlib import Path
+
+import furrow
+from archive import clean_member
+from localnet import Localnet, wait_until
+
+DOLLAR = 1_000_000
+LOW_PRICE = 100  # A stale market's initial margin rises by one tick every 36 s.
+POSITION_LOTS = 10**9
+PARAMETERS = {"exchange": {"is_initial_price_tradable": False, "max_oracle_age_ms": 600_000}}
+
+
+def publish_prices(localnet, client, prices, age_ms=0):
+    reports = [furrow.OraclePrice(*item) for item in prices.items()]
+    update = furrow.UpdateOraclePrices(int(time.time() * 1000) - age_ms, reports)
+    for key_file in localnet.description["oracle_key_files"]:
+        client.execute_actions(update, key=furrow.load_key(key_file)).raise_for_rejection()
+
+
+def count_snapshots(validator):
+    return validator.log_file.read_text().count("wrote a snapshot")
+
+
+def withdraw_excess(localnet, client):
+    """Market 1's funding sample values the trader between the margin increases of the stale markets 0 and 2."""
+    trader, seller, other_buyer = (furrow.generate_key() for _ in range(3))
+    bridge_key = furrow.load_key(localnet.description["bridge_key_file"])
+    for key, dollars in ((trader, 11_220), (seller, 100_000), (other_buyer, 10_000)):
+        client.execute_actions(furrow.DepositOnce(key.public_key, dollars * DOLLAR, dollars), key=bridge_key)
+    publish_prices(localnet, client, {1: 100_000})
+    publish_prices(localnet, client, {0: LOW_PRICE, 2: LOW_PRICE}, PARAMETERS["exchange"]["max_oracle_age_ms"] - 3_000)
+    for key, side, market, lots in (
+        (trader, "buy", 2, POSITION_LOTS),
+        (seller, "sell", 2, POSITION_LOTS),
+        (other_buyer, "buy", 0, POSITION_LOTS // 100),
+        (seller, "sell", 0, POSITION_LOTS // 100),
+    ):
+        client.execute_actions(furrow.PlaceOrder(market, side, LOW_PRICE, lots, market), key=key).raise_for_rejection()
+    client.execute_actions(furrow.PlaceOrder(1, "buy", 100_001, 1_000, 1), key=trader).raise_for_rejection()
+    margin = client.fetch_account(trader.public_key).initial_margin
+    wait_until(lambda: client.fetch_account(trader.public_key).initial_margin > margin, "the margin rises")
+    counts = {validator: count_snapshots(validator) for validator in localnet.validators}
+    wait_until(lambda: all(count_snapshots(node) > count for node, count in counts.items()), "all write a snapshot")
+    localnet.validators[3].kill_process(signal.SIGTERM)
+
+    amount = client.fetch_account(trader.public_key).withdrawable_amount + 400 * DOLLAR
+    withdrawals = [furrow.Withdraw(amount), furrow.Withdraw(100 * DOLLAR), furrow.Withdraw(400 * DOLLAR)]
+    result = client.execute_actions(*withdrawals, key=trader)
+    event_types = [type(event) for event in result.events[:3]]
+    assert event_types == [furrow.Withdrawn, furrow.Withdrawn, furrow.ActionRejected], result
+    return {
+        "blocks": [{"height": result.height}],
+        "request_id": result.request_id.hex(),
+        "owner": trader.public_key.hex(),
+        "collateral": client.fetch_account(trader.public_key).collateral,
+    }
+
+
+def write_archive(directory):
+    (directory / "parameters.json").write_text(json.dumps(PARAMETERS))
+    options = ("--parameters", directory / "parameters.json", "--set", "storage.snapshot_interval_blocks=40")
+    with Localnet(directory, *options, block_interval_ms=250, market_count=400) as localnet:
+        endpoints = [validator.api_url for validator in localnet.validators[:3]]
+        with furrow.BlockingClient(endpoints, localnet.genesis_file) as client:
+            (directory / "expected.json").write_text(json.dumps(withdraw_excess(localnet, client)))
+        for validator in localnet.validators[:3]:
+            validator.kill_process()
+        for validator in localnet.validators[:3]:
+            assert subprocess.run(validator.command, timeout=20, check=False).returncode == 6
+        with tarfile.open(Path(__file__).with_name("stopped_network.tar.xz"), "w:xz") as archive:
+            archive.add(directory, ".", filter=clean_member)
+
+
+with tempfile.TemporaryDirectory() as name:
+    write_archive(Path(name))

@@ -1,0 +1,28 @@
+"""Resumes a chain on which release 0.5.0 certified a wrong margin check. See tests/migration/write_stopped_network.py."""
+
+import json
+from contextlib import ExitStack
+
+import pytest
+
+from test_upgrade import OldNetwork
+
+
+@pytest.fixture
+def network(tmp_path):
+    with ExitStack() as stack:
+        yield OldNetwork(tmp_path, stack, 5, "stopped_network")
+
+
+def test_validators_resume_with_the_certified_result(network):
+    nodes = [network.start_node(f"validator-{index}") for index in range(4)]
+    for node in nodes:
+        node.wait_until_ready(network.last_height + 10)
+        assert (
+            node.fetch_json(f"/v1/accounts/{network.expected['owner']}")["collateral"] == network.expected["collateral"]
+        )
+        assert node.fetch_json(f"/v1/requests/{network.expected['request_id']}")["type"] == "committed"
+
+
+def test_inspect_replays_the_certified_result(network):
+    assert json.loads(network.run_inspect("validator-0", "verify", "--replay"))["is_valid"]
