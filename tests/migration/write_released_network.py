@@ -22,8 +22,9 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
-import furrow
 from archive import clean_member
+
+import furrow
 
 OLD_BINARY = str(Path(sys.argv[1]).resolve())
 RULES_VERSION = int(sys.argv[2])

@@ -15,8 +15,9 @@ import tempfile
 import time
 from pathlib import Path
 
-import furrow
 from archive import clean_member
+
+import furrow
 from localnet import Localnet, wait_until
 
 DOLLAR = 1_000_000

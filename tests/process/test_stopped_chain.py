@@ -1,4 +1,4 @@
-"""Resumes a chain on which release 0.5.0 certified a wrong margin check. See tests/migration/write_stopped_network.py."""
+"""Resumes the chain of tests/migration/write_stopped_network.py, which certified a wrong margin check."""
 
 import json
 from contextlib import ExitStack
