@@ -1,6 +1,6 @@
 # Stalled cancels
 
-Status: current. It replaces the early copy of [python-sessions.md](python-sessions.md).
+Status: current. It replaces the early copy of [python-sessions.md](python-sessions.md). [cancel-rule.md](cancel-rule.md) removes its price for single cancels.
 
 ## Problem
 

@@ -1,5 +1,6 @@
 """The Python client's session rules without I/O, against a model of the chain's rule and an arbitrary network."""
 
+import pickle
 import random
 
 import pytest
@@ -9,6 +10,7 @@ from furrow.account_queue import SESSION_CHANGE_TIMEOUT_S, AccountQueue
 from furrow.requests import RequestDraft, sign_drafts
 from furrow.session import Clock, SessionOptions
 from furrow.submission import make_submission
+from furrow.void_cancels import remove_void_cancels
 from request_order_checker import Execution, Report, check_request_order, decode_session_request
 
 CHAIN_ID = bytes(32)
@@ -176,12 +178,37 @@ def test_retried_order_is_named_by_a_later_order_but_not_by_a_cancel():
     assert [decode_current(submission).after for submission in submissions] == [0, 1, 0]
 
 
-def test_batch_is_sent_at_once_and_a_noop_replaces_its_abandoned_order():
+def submit_batch(client, *action_lists):
+    submissions = list(map(client.submit_request, sign_drafts([client.make_draft(*entry) for entry in action_lists])))
+    for submission in submissions:
+        submission.current.was_sent = True
+    return submissions
+
+
+def test_noop_of_a_batch_ends_the_successors_of_an_abandoned_request_and_not_its_predecessors():
     client = ModelClient()
-    order, payment = map(client.submit_request, sign_drafts([client.make_draft(BID), client.make_draft(WITHDRAWAL)]))
+    first, order, payment = submit_batch(client, [BID], [BID], [WITHDRAWAL])
     order.abandon_actions("refused")
     client.advance_time(1)
-    assert (decode_current(order).actions, decode_current(payment).after) == ([], decode_current(order).number)
+    (noop,) = [decode_current(entry) for entry in (order, payment) if entry.current]
+    assert (noop.actions, noop.after, decode_current(first).actions) == ([], first.number, [BID])
+    assert noop.number > payment.number
+
+
+@pytest.mark.parametrize("previous_number", [0, 1, 2])
+def test_cancels_of_the_failed_part_of_a_batch_keep_their_position(previous_number):
+    client = ModelClient()
+    batch = submit_batch(client, [CANCEL, BID], [SCHEDULE])
+    order = client.submit_actions(BID)
+    batch[0].abandon_actions("refused")
+    client.advance_time(1)
+    batch[0].session.apply_substitute_receipt(batch[0], client.time_ms, lambda: previous_number)
+    client.advance_time(1)
+    client.advance_time(0)
+    assert [entry.is_disproved for entry in batch] == [previous_number < 1, previous_number < 2]
+    requests = list(map(decode_current, order.session.submissions))
+    assert [entry.actions for entry in requests] == [[CANCEL], [SCHEDULE], [BID]][previous_number:]
+    assert [entry.after for entry in requests] == list(range(len(requests)))
 
 
 def test_nothing_is_signed_without_a_recent_block_time():
@@ -238,6 +265,112 @@ def test_waiting_schedule_takes_effect_with_the_revocation_and_not_before_it():
     client.submit_actions(CANCEL, BID, key=TRADE_KEY)
     schedule, revocation = client.submit_actions(SCHEDULE, CANCEL), client.submit_actions(REVOCATION, CANCEL_ALL)
     assert (schedule.versions, decode_current(revocation).actions) == ([], [REVOCATION, CANCEL_ALL, SCHEDULE])
+
+
+@pytest.mark.parametrize("actions", [[WITHDRAWAL], [CANCEL, WITHDRAWAL]])
+def test_request_that_is_exported_while_it_waits_stays_undecided_after_its_expiry(actions):
+    client = ModelClient()
+    client.submit_actions(CANCEL, key=TRADE_KEY)
+    _, payment = client.submit_actions(BID), client.submit_actions(*actions)
+    pickle.dumps(payment.request)
+    client.advance_time(3001)
+    assert payment.is_abandoned and payment.list_undecided_versions()
+
+
+@pytest.mark.parametrize(
+    ("actions", "read_request", "delay_ms"),
+    [
+        ([CANCEL_ALL, BID], lambda request: request.request_id, 0),
+        ([CANCEL_ALL, BID], lambda request: request.request_id, 3001),
+        ([CANCEL_ALL, BID], pickle.dumps, 3001),
+        ([CANCEL_ALL], lambda request: request.request_id, 0),
+    ],
+)
+def test_reading_a_waiting_request_does_not_shorten_the_deadline_of_its_cancels(actions, read_request, delay_ms):
+    client = ModelClient()
+    client.get_clock = lambda: Clock(client.time_ms, 0)
+    submission = client.submit_actions(*actions)
+    client.advance_time(delay_ms)
+    read_request(submission.request)
+    client.advance_time(10_000)
+    del client.get_clock
+    for elapsed_ms in (1, 40_000):
+        client.advance_time(elapsed_ms)
+        assert decode_current(submission).actions == [CANCEL_ALL]
+        assert submission.current.expiry_ms > client.time_ms
+
+
+def test_without_a_recent_block_the_cancels_of_a_requote_are_sent_alone():
+    client = ModelClient()
+    client.get_clock = lambda: Clock(client.time_ms, 0)
+    requote = client.submit_actions(CANCEL_ALL, BID)
+    assert list(client.queue.admit_submissions(client.get_clock(), needs_recent_block=False)) == [requote]
+    assert (decode_current(requote).actions, requote.list_undecided_versions()) == ([CANCEL_ALL], [])
+    assert requote.current.expiry_ms == client.time_ms + MAX_LIFETIME_MS // 2
+
+
+def test_cancel_all_fails_a_payment_that_waits_for_another_key_only_after_the_timeout():
+    client = ModelClient()
+    client.submit_actions(CANCEL, key=TRADE_KEY)
+    payment, cancel_all = client.submit_actions(WITHDRAWAL), client.submit_actions(CANCEL_ALL)
+    assert (payment.is_queued, cancel_all.versions) == (True, [])
+    client.advance_time(int(1000 * SESSION_CHANGE_TIMEOUT_S))
+    client.advance_time(0)
+    assert (payment.is_queued, decode_current(cancel_all).after) == (False, 0)
+
+
+@pytest.mark.parametrize("actions", [[CANCEL_ALL], [REVOCATION, CANCEL_ALL]])
+def test_waiting_cancel_that_a_cancel_all_passes_still_precedes_later_orders(actions):
+    client = ModelClient()
+    stalled = client.submit_actions(CANCEL, key=TRADE_KEY)
+    repeated, trigger_cancel = client.submit_actions(CANCEL), client.submit_actions(furrow.CancelTriggerOrder(7))
+    assert decode_current(cancel_all := client.submit_actions(*actions)).after == 0
+    order = client.submit_actions(BID)
+    client.apply_receipt(stalled, previous_number=0)
+    assert not repeated.is_queued
+    assert [decode_current(entry).after for entry in (trigger_cancel, order)] == [cancel_all.number, 2]
+
+
+def test_cancel_all_does_not_pass_a_waiting_revocation():
+    client = ModelClient()
+    client.submit_actions(CANCEL, key=TRADE_KEY)
+    client.submit_actions(REVOCATION)
+    assert client.submit_actions(CANCEL_ALL).versions == []
+
+
+def test_cancel_is_void_only_without_an_open_order_and_after_the_earlier_orders():
+    client = ModelClient()
+    open_scopes, other_cancel = {(furrow.CancelOrder, 2)}, furrow.CancelOrder(2)
+    first, second, last = [
+        client.submit_actions(*actions)
+        for actions in ([SCHEDULE, other_cancel, BID], [SCHEDULE, CANCEL], [furrow.CancelOrder(3)])
+    ]
+    first.current.was_sent = True
+    assert client.queue.list_checkable_cancels(client.time_ms) == [first]
+    client.advance_time(3001)
+    remove_void_cancels(client.queue.list_checkable_cancels(client.time_ms), open_scopes)
+    client.advance_time(1)
+    assert [decode_current(entry).actions for entry in (first, second)] == [[other_cancel], [SCHEDULE]]
+    assert decode_current(last).after == second.number
+
+
+def test_void_cancel_of_another_key_delays_an_order_and_no_cancel():
+    client = ModelClient()
+    client.submit_actions(CANCEL, key=TRADE_KEY)
+    cancel, order = client.submit_actions(furrow.CancelOrder(2)), client.submit_actions(BID)
+    remove_void_cancels(client.queue.list_checkable_cancels(client.time_ms), set())
+    client.advance_time(0)
+    assert (decode_current(cancel).after, order.versions) == (0, [])
+
+
+def test_restarted_program_sends_only_a_copy_of_its_cancel_all_until_old_requests_have_expired():
+    client = ModelClient(nonce=7, min_block_time_ms=10**6 + 3000)
+    cancel_all = client.submit_actions(CANCEL_ALL)
+    assert [decode_current(entry).actions for entry in client.queue.iterate_admitted()] == [[CANCEL_ALL]]
+    client.advance_time(2999)
+    assert cancel_all.versions == []
+    client.advance_time(1)
+    assert decode_current(cancel_all).actions == [CANCEL_ALL]
 
 
 class Simulation:

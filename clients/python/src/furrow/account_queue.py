@@ -6,27 +6,38 @@ until no earlier one can take effect.
 
 import functools
 import itertools
+import operator
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
 
-from furrow.actions import RevokeTradeKey
+from furrow.actions import ACTION_CODEC, Action, CancelAll, RevokeTradeKey
+from furrow.batch_session import BatchSession
 from furrow.payload import ALL_ORDERS, SCHEDULE
+from furrow.requests import Request, RequestDraft, is_batch_nonce
 from furrow.results import Refused
 from furrow.session import Clock, Session, SessionOptions, is_block_time_recent
 from furrow.subaccounts import has_owner_rights
-from furrow.submission import Submission
+from furrow.submission import Submission, make_submission
 
 # A request waits this long for the receipts of another session. Then substitutes decide that session.
 SESSION_CHANGE_TIMEOUT_S = 0.5
+# The position before all submitted requests.
+EARLY_INDEX = -1
+
+_get_index = operator.attrgetter("index")
 
 
 def _can_change_state_after(cancel_all: Submission, earlier: Submission, block_time_ms: int) -> bool:
     """False if at most cancels of orders remain of `earlier`, which find no order after `cancel_all`."""
-    if not earlier.payload.is_cancel_only and earlier.can_execute_fully(block_time_ms):
+    if earlier.can_execute_other_actions(block_time_ms):
         return True
-    scopes = earlier.payload.cancel_scopes
+    scopes = earlier.cancel_scopes
     is_repeated = SCHEDULE not in scopes and all(map(cancel_all.payload.repeats_cancel, scopes))
-    return not is_repeated and earlier.can_take_effect(block_time_ms)
+    return not is_repeated and earlier.has_pending_cancels(block_time_ms)
+
+
+def _has_revocation(submission: Submission) -> bool:
+    return any(cancel_type is RevokeTradeKey for cancel_type, _ in submission.cancel_scopes)
 
 
 class AccountQueue:
@@ -45,6 +56,8 @@ class AccountQueue:
         self._deposits_and_prices = Session(options, account_key, nonce=0)
         self._waiting_cancel_alls: dict[Submission, None] = {}
         self._schedules: deque[Submission] = deque()  # With a ScheduleCancelAll, from the oldest that is queued.
+        self._overdue_submission: Submission | None = None  # It has waited SESSION_CHANGE_TIMEOUT_S for a session.
+        self._has_early_cancel_all = False
         self._ready_count = 0  # Of the waiting requests with `has_capacity`.
 
     def is_idle(self) -> bool:
@@ -71,6 +84,18 @@ class AccountQueue:
         if has_capacity:
             self.grant_capacity(submission)
 
+    def list_checkable_cancels(self, block_time_ms: int) -> list[Submission]:
+        """Returns the requests whose cancels delay a later one, and can meet no order that executes after that time."""
+        admitted = sorted((entry for session in self._active_sessions for entry in session.submissions), key=_get_index)
+        checkable = []
+        for submission in admitted if self.waiting else admitted[:-1]:
+            is_own = submission.session is self._own_sessions.get(submission.signer)
+            if is_own and submission.has_pending_cancels(block_time_ms):
+                checkable.append(submission)
+            if submission.can_execute_other_actions(block_time_ms):
+                break
+        return checkable
+
     def grant_capacity(self, submission: Submission) -> None:
         """Its predecessors stop waiting for capacity too, because it must not overtake them."""
         if submission in self.waiting and not submission.has_capacity:
@@ -86,17 +111,23 @@ class AccountQueue:
         """Signs and yields each waiting request that can now be sent."""
         while self._ready_count:
             submission = next(iter(self.waiting))
-            if not submission.versions and submission.request.get_versions():
-                submission.load_exported_versions()
-            session = self._choose_session(submission)
-            if (blocking_session := self._find_blocking_session(submission, session, clock)) is not None:
-                if self._drop_before_revocation(blocking_session):
+            if self._awaits_earlier_program(submission, clock):
+                if self._queue_early_cancel_all():
                     continue
                 return
-            if not submission.versions:
-                is_recent = is_block_time_recent(clock, self._options.max_lifetime_ms)
-                if not is_recent and (needs_recent_block or submission.is_abandoned):
+            submission.load_versions_if_exported()
+            session = self._choose_session(submission)
+            if (blocking_session := self._find_blocking_session(submission, session, clock)) is not None:
+                if self._expedite_cancel_all(blocking_session, clock):
+                    continue
+                return
+            needs_deadline = not submission.versions or submission.can_renew_cancels()
+            if needs_deadline and not is_block_time_recent(clock, self._options.max_lifetime_ms):
+                if needs_recent_block:
                     return
+                if submission.cancel_scopes and not (submission.payload.is_cancel_only or submission.is_abandoned):
+                    self.abandon_waiting(submission, "without a recent block, its cancels would expire with it")
+            if not submission.versions:
                 if not session.can_sign(submission, clock):
                     return
                 if not session.sign_submission(submission, clock):
@@ -109,13 +140,15 @@ class AccountQueue:
 
     def close_blocking_session(self, clock: Clock, now: float) -> bool:
         """Returns True if a session has started to close, so that it needs `update_versions`."""
-        if not self._ready_count:
+        if not self._ready_count or clock.block_time_ms < self._options.min_block_time_ms:
             return False
         oldest = next(iter(self.waiting))
         session = self._find_blocking_session(oldest, self._choose_session(oldest), clock)
+        if session is not None and now >= oldest.start_time + SESSION_CHANGE_TIMEOUT_S:
+            self._overdue_submission = oldest
         if session is None or session.is_closing:
             return False
-        if now >= oldest.start_time + SESSION_CHANGE_TIMEOUT_S or self._waiting_cancel_alls:
+        if oldest is self._overdue_submission or self._waiting_cancel_alls:
             session.start_closing()
         return session.is_closing
 
@@ -125,7 +158,9 @@ class AccountQueue:
 
     def expire_waiting(self, clock: Clock, connection_failure: str) -> None:
         reason = "it expired behind earlier requests before it could be sent"
-        if not clock.block_time_ms:
+        if 0 < clock.block_time_ms < self._options.min_block_time_ms:
+            reason = "it expired while requests of an earlier program with this session_nonce could still execute"
+        elif not clock.block_time_ms:
             reason = "it expired before it could be sent, because no endpoint proved a block" + connection_failure
         elif not is_block_time_recent(clock, self._options.max_lifetime_ms):
             age_s = (clock.local_time_ms - clock.block_time_ms) // 1000
@@ -138,7 +173,7 @@ class AccountQueue:
 
     def abandon_waiting(self, submission: Submission, reason: str) -> None:
         """Its cancels keep their position."""
-        if submission.payload.cancel_scopes:
+        if submission.cancel_scopes:
             submission.abandon_actions(reason)
             self.changed.append(submission)
         else:
@@ -148,6 +183,39 @@ class AccountQueue:
         del self.waiting[submission]
         self._waiting_cancel_alls.pop(submission, None)
         self._ready_count -= submission.has_capacity
+
+    def _awaits_earlier_program(self, submission: Submission, clock: Clock) -> bool:
+        is_early_cancel_all = submission.index == EARLY_INDEX
+        return clock.block_time_ms < self._options.min_block_time_ms and not is_early_cancel_all
+
+    def _queue_early_cancel_all(self) -> bool:
+        """The open orders do not stay while a cancel-all waits for an earlier program. Returns True if it adds one."""
+        cancel_all = next(iter(self._waiting_cancel_alls), None)
+        if cancel_all is None or self._has_early_cancel_all:
+            return False
+        self._has_early_cancel_all = True
+        self._queue_cancels(cancel_all, [CancelAll()], EARLY_INDEX)
+        return True
+
+    def _resubmit_cancels(self, failed: Submission) -> None:
+        self._queue_cancels(failed, ACTION_CODEC.decode_values(failed.cancels.data), failed.index)
+
+    def _queue_cancels(self, source: Submission, cancels: list[Action], index: int) -> None:
+        """Adds a request without a caller, with the key and the deadline of `source`, in the position `index`."""
+        if source.key is None:
+            return
+        deadline_ms = source.cancel_deadline_ms
+        draft = RequestDraft(source.key, self._options.chain_id, cancels, deadline_ms, deadline_ms)
+        submission = make_submission(Request.from_draft(draft), None, source.start_time)
+        submission.index, submission.has_outcome = index, True
+        earlier = list(itertools.takewhile(lambda entry: entry.index < index, self.waiting))
+        self.waiting[submission] = None
+        self._move_to_front([*earlier, submission])
+        self.grant_capacity(submission)
+
+    def _move_to_front(self, submissions: list[Submission]) -> None:
+        for submission in reversed(submissions):
+            self.waiting.move_to_end(submission, last=False)
 
     def _choose_session(self, submission: Submission) -> Session:
         if not submission.versions:
@@ -161,6 +229,8 @@ class AccountQueue:
             is_same = is_exported and (session.signer, session.nonce) == (submission.signer, submission.nonce)
             if is_same and submission.number > session.last_number:
                 return session
+        if is_batch_nonce(submission.nonce):
+            return BatchSession(self._options, submission.signer, submission.nonce, self._resubmit_cancels)
         return Session(self._options, submission.signer, submission.nonce)
 
     def _activate_session(self, session: Session, submission: Submission) -> None:
@@ -177,8 +247,10 @@ class AccountQueue:
 
     def _find_blocking_session(self, submission: Submission, own_session: Session, clock: Clock) -> Session | None:
         """A thief can keep the requests of a stolen key undecided, so its revocation does not wait for them."""
+        if submission.is_expedited or own_session is self._deposits_and_prices:
+            return None
         time_ms = clock.block_time_ms
-        for session in self._active_sessions if own_session is not self._deposits_and_prices else ():
+        for session in self._active_sessions:
             # No substitute can decide an unordered request, so a CancelAll could wait until that expires.
             if session is own_session or (session is self._unordered and submission.payload.is_cancel_all()):
                 continue
@@ -191,24 +263,59 @@ class AccountQueue:
                     can_block = Submission.has_pending_cancels
                 elif submission.payload.is_cancel_all():
                     can_block = functools.partial(_can_change_state_after, submission)
+                elif submission.payload.is_cancel_only:
+                    can_block = Submission.can_change_state
             if any(can_block(entry, time_ms) for entry in reversed(session.submissions)):
                 return session
         return None
 
-    def _drop_before_revocation(self, session: Session) -> bool:
-        """Ends the waiting requests before a `[RevokeTradeKey, CancelAll]` for the key of `session`.
-
-        Returns True if any has left the queue. One with a cancel that the revocation does not repeat stays before it.
-        """
-        revocations = (entry for entry in self._waiting_cancel_alls if self._revokes_signer(entry, session))
-        if (revocation := next(revocations, None)) is None:
+    def _expedite_cancel_all(self, blocking_session: Session, clock: Clock) -> bool:
+        """Moves a waiting cancel-all that no session blocks to the front of `waiting`. Returns True if there is one."""
+        if not (cancel_alls := self._waiting_cancel_alls):
             return False
-        earlier = list(itertools.takewhile(lambda entry: entry is not revocation, self.waiting))
-        reason = "it waited for a trade key's requests, and a later revocation of that key was sent first"
-        for submission in earlier:
-            scopes = () if submission.signer == session.signer else submission.payload.cancel_scopes
-            if all(map(revocation.payload.repeats_cancel, scopes)):
-                self.drop_waiting(submission, reason)
-            elif not submission.payload.is_cancel_only:
-                self.abandon_waiting(submission, reason)
-        return not all(entry.is_queued for entry in earlier)
+        revocation = next((entry for entry in cancel_alls if self._revokes_signer(entry, blocking_session)), None)
+        for cancel_all in filter(None, (revocation, next(iter(cancel_alls)), next(reversed(cancel_alls)))):
+            cancel_all.load_versions_if_exported()
+            if self._find_blocking_session(cancel_all, self._choose_session(cancel_all), clock) is not None:
+                continue
+            earlier = list(itertools.takewhile(functools.partial(operator.is_not, cancel_all), self.waiting))
+            if cancel_all is revocation or all(self._can_pass_waiting(entry, cancel_all) for entry in earlier):
+                for submission in earlier:
+                    self._pass_waiting(submission, cancel_all)
+                # A key's order could execute between the cancel-all and a revocation of that key that follows it.
+                revocations = [entry for entry in earlier if entry.is_queued and _has_revocation(entry)]
+                for submission in revocations:
+                    submission.is_expedited = True
+                self._move_to_front([*revocations, cancel_all])
+                return True
+        return False
+
+    def _is_replaced(self, submission: Submission, cancel_all: Submission) -> bool:
+        """False for a cancel-all that can fail first: one with an earlier deadline, or of a key that may be revoked."""
+        if cancel_all.request.is_exported or cancel_all.cancel_deadline_ms < submission.cancel_deadline_ms:
+            return False
+        is_authorized = submission.signer == cancel_all.signer or has_owner_rights(cancel_all.signer, self._account_key)
+        return is_authorized and all(map(cancel_all.payload.repeats_cancel, submission.cancel_scopes))
+
+    def _can_pass_waiting(self, submission: Submission, cancel_all: Submission) -> bool:
+        if not (submission.payload.is_cancel_only or submission.is_abandoned):
+            # A change of key usually takes one commit, which is no reason to fail an order or a payment.
+            is_overdue = next(iter(self.waiting)) is self._overdue_submission
+            if not is_overdue or cancel_all.signer in submission.payload.added_keys:
+                return False
+        is_commutative = SCHEDULE not in submission.cancel_scopes and not _has_revocation(submission)
+        return is_commutative or self._is_replaced(submission, cancel_all)
+
+    def _pass_waiting(self, submission: Submission, cancel_all: Submission) -> None:
+        """Leaves of `submission` only the cancels that `cancel_all` does not replace."""
+        reason = "it waited for another session, and a later CancelAll was sent first"
+        repeats_cancel = cancel_all.payload.repeats_cancel
+        is_owner = has_owner_rights(cancel_all.signer, self._account_key)
+        is_revoked = is_owner and repeats_cancel((RevokeTradeKey, submission.signer))
+        if is_revoked or self._is_replaced(submission, cancel_all):
+            self.drop_waiting(submission, reason)
+        elif not submission.payload.is_cancel_only or (
+            SCHEDULE in submission.cancel_scopes and repeats_cancel(SCHEDULE)
+        ):
+            submission.remove_void_cancels(lambda scope: scope == SCHEDULE and repeats_cancel(scope), reason)
+            self.abandon_waiting(submission, reason)

@@ -35,6 +35,7 @@ class AccountSender:
         self.queue = queue
         self.endpoint = pool.choose_best_endpoint()
         self.backoff_factor = 1
+        self.has_stalled_cancels = False  # An endpoint has refused a cancel as `rate_limited` since the last check.
         self._transport = transport
         self._ranking = transport.ranking
         self._pool = pool

@@ -1,7 +1,7 @@
 """Applies the validators' answers to the requests that they name."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import partial
 
 from furrow import frames
@@ -28,10 +28,10 @@ MIN_ACCOUNT_GRACE_S = 1.0
 MAX_REFUSAL_MESSAGE_LENGTH = 500
 
 
-def _read_previous_number(result: Result, number: int) -> int:
-    """Returns `number`, which disproves nothing, if the receipt has no SessionAdvanced."""
+def _read_previous_number(result: Result) -> int:
+    """Returns a number that disproves nothing if the receipt has no SessionAdvanced."""
     events = EVENT_CODEC.iterate_values(result.encoded_events)
-    return next((event.previous_number for event in events if isinstance(event, SessionAdvanced)), number)
+    return next((event.previous_number for event in events if isinstance(event, SessionAdvanced)), 1 << 64)
 
 
 class AnswerHandler:
@@ -89,7 +89,7 @@ class AnswerHandler:
             case _:
                 raise ProtocolError(f"unexpected {type(frame).__name__} on a connection without subscriptions")
 
-    def _find_versions(self, request_ids: list[bytes]) -> Iterator[Version]:
+    def _find_versions(self, request_ids: Iterable[bytes]) -> Iterator[Version]:
         return filter(None, map(self._pool.versions.get, request_ids))
 
     def _find_sender(self, submission: Submission, endpoint: str) -> AccountSender | None:
@@ -120,7 +120,7 @@ class AnswerHandler:
             request = submission.request
             result = Result(receipt.request_id, header.height, header.time_ms, receipt.encoded_events, proof, request)
             self._apply_result(version, result)
-        for version in self._find_versions(frame.request_ids):
+        for version in self._find_versions(set(frame.request_ids).difference(entry.request_id for entry in receipts)):
             raise ProofError(f"the proof has no receipt for request {version.request_id.hex()}")
         if earliest_start_time < now:
             # The limit keeps one outage from lengthening the timeouts of the requests after it.
@@ -133,13 +133,14 @@ class AnswerHandler:
         submission = version.submission
         self.changed_accounts.add(submission.account_key)
         if submission.session is not None:
-            read_previous = partial(_read_previous_number, result, submission.number)
-            for other in submission.session.apply_receipt(submission, result.time_ms, read_previous):
+            read_previous = partial(_read_previous_number, result)
+            session = submission.session
+            apply_receipt = session.apply_substitute_receipt if version.is_substitute else session.apply_receipt
+            for other in apply_receipt(submission, result.time_ms, read_previous):
                 self._outcomes.check_abandoned(other)
         elif submission.is_queued:  # It was exported, and has executed while it waited here.
             self._senders[submission.account_key].queue.drop_waiting(submission, "")
         if version.is_substitute and submission.session is not None:
-            submission.is_disproved = submission.session.is_covered(submission, result.time_ms)
             result.request = Request(version.request_id, version.encoded)
             self._outcomes.check_abandoned(submission, None if version.actions is NO_ACTIONS else result)
         else:
@@ -167,6 +168,8 @@ class AnswerHandler:
             if sender := self._senders.get(submission.account_key):
                 sender.watch_earlier_versions(submission, endpoint)
             return
+        if refusal.code == "rate_limited" and submission.cancel_scopes and submission.is_queued:
+            self._senders[submission.account_key].has_stalled_cancels = True
         # Every refused request gets expiry_too_soon in the end, which would hide the cause.
         is_aged = now - submission.start_time > version.expiry_ms / 1000 - time.time()
         if not version.is_substitute and not (refusal.code == "expiry_too_soon" and is_aged):

@@ -40,8 +40,13 @@ class BlockTimeSource:
         verifier: ProofVerifier,
         on_update: Callable[[Refused | None], None],
         on_failure: Callable[[str, Exception], None],
+        min_block_time_ms: int,
     ) -> None:
-        """`on_update` gets the outage that a node's status shows, if the block time is still not recent."""
+        """`on_update` gets the outage that a node's status shows, if the block time is still not recent.
+
+        A block is verified as soon as one can have reached `min_block_time_ms`.
+        """
+        self._min_block_time_ms = min_block_time_ms
         # No endpoint proves a recent block, but one that is behind the chain accepts requests.
         self.has_only_lagging_endpoints = False
         self._lagging_endpoints: set[str] = set()
@@ -57,7 +62,12 @@ class BlockTimeSource:
         return Clock(time.time_ns() // 1_000_000, self._verifier.highest_time_ms)
 
     def require_recent_time(self) -> None:
-        if self._timer is None or not is_block_time_recent(self.read_clock(), self._max_lifetime_ms):
+        clock = self.read_clock()
+        if (
+            self._timer is None
+            or self._is_min_time_due(clock)
+            or not is_block_time_recent(clock, self._max_lifetime_ms)
+        ):
             self._start_refresh()
 
     async def close(self) -> None:
@@ -67,9 +77,12 @@ class BlockTimeSource:
             self._task.cancel()
             await asyncio.gather(self._task, return_exceptions=True)
 
+    def _is_min_time_due(self, clock: Clock) -> bool:
+        return clock.block_time_ms < self._min_block_time_ms <= clock.local_time_ms
+
     def _is_refresh_due(self) -> bool:
-        clock = self.read_clock()
-        return clock.local_time_ms - clock.block_time_ms > REFRESH_INTERVAL_SHARE * self._max_lifetime_ms / 2
+        clock, max_age_ms = self.read_clock(), REFRESH_INTERVAL_SHARE * self._max_lifetime_ms / 2
+        return self._is_min_time_due(clock) or clock.local_time_ms - clock.block_time_ms > max_age_ms
 
     def _start_refresh(self) -> None:
         if self._timer is not None:
@@ -92,8 +105,11 @@ class BlockTimeSource:
                 is_recent = is_block_time_recent(self.read_clock(), self._max_lifetime_ms)
                 has_progress = is_recent and self._verifier.highest_height > start_height
                 has_failed = not (is_recent or endpoints or fetches)
-                self.has_only_lagging_endpoints = has_failed and bool(self._lagging_endpoints)
-                self._on_update(self._find_outage() if has_failed and not self._lagging_endpoints else None)
+                # Against the report of an outage, the claim of a live chain needs enough endpoints.
+                outage = self._find_outage() if has_failed else None
+                required_count = self._transport.agreement_count if outage else 1
+                self.has_only_lagging_endpoints = has_failed and len(self._lagging_endpoints) >= required_count
+                self._on_update(None if self.has_only_lagging_endpoints else outage)
         finally:
             for fetch in fetches:
                 fetch.cancel()

@@ -2,14 +2,13 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import AsyncGenerator, Sequence
 from dataclasses import replace
 from os import PathLike
 from typing import Self
 
 from furrow import blocks, market_data
-from furrow.actions import Action, ExitOrder, PlaceBracketOrder, PlaceOrder, ReplaceOrder, Side
+from furrow.actions import Action, ExitOrder, Side
 from furrow.book import Book, fetch_book, make_book_subscription
 from furrow.endpoints import parse_endpoints
 from furrow.errors import ClientClosedError, InvalidInputError, check_type
@@ -19,6 +18,7 @@ from furrow.height_search import BlockTimes
 from furrow.history import MarketHistory, iterate_fills
 from furrow.isolated_margin import IsolatedSubaccount, check_no_isolated_position
 from furrow.keys import KEY_BYTES, Key
+from furrow.lifetimes import Lifetimes
 from furrow.market_orders import MarketOrderResult, make_market_order, summarize_market_order
 from furrow.monitor import ChainMonitor
 from furrow.order_queries import OrderLookup
@@ -59,11 +59,6 @@ from furrow.trigger_orders import attach_exits
 from furrow.units import DEFAULT_MAX_SLIPPAGE, MAX_AMOUNT, MAX_LOTS, Market, Number, Scale
 from furrow.waiter import UpdateCallback, Waiter
 
-# The default of `order_lifetime_s` is the greater of these.
-ORDER_LIFETIME_S = 3.0
-MIN_LIFETIME_INTERVAL_COUNT = 4
-REQUEST_LIFETIME_S = 20.0
-
 
 def _check_order_id(name: str, value: int) -> None:
     if type(value) is not int or not 0 <= value < 1 << 64:
@@ -98,8 +93,9 @@ class Client:
         self._queries = QueryRunner(self._transport, self._verifier)
         block_times = BlockTimes(self._queries)
         self._streams = StreamContext(self._transport, self._verifier, self._monitor, self._queries, block_times, pool)
+        self._lifetimes = Lifetimes(self.genesis, self.settings)
         # Shared with BlockingClient; not part of the documented interface.
-        self.submitter = Submitter(self._transport, self._verifier, self._monitor, key)
+        self.submitter = Submitter(self._transport, self._verifier, self._monitor, key, self._queries, self._lifetimes)
         self._capacity = asyncio.Semaphore(self.settings.max_in_flight_requests)
         self._cancel_capacity = asyncio.Semaphore(self.settings.max_in_flight_requests)
         self.chain_id = self._verifier.chain_id
@@ -470,27 +466,8 @@ class Client:
         return Stream(blocks.BlockSubscription(self._streams, after))
 
     def _make_draft(self, actions: Sequence[Action], key: Key | None, expiry_ms: int | None) -> RequestDraft:
-        if expiry_ms is not None:
-            return RequestDraft(key or self._get_key(), self.chain_id, actions, expiry_ms, expiry_ms)
-        now_ms, cancel_lifetime_ms = time.time_ns() // 1_000_000, self.genesis.max_request_lifetime_ms
-        if self.settings.request_lifetime_s is not None:
-            cancel_lifetime_ms = self._get_lifetime_ms(has_order=False)
-        lifetime_ms = self._get_lifetime_ms(
-            any(isinstance(action, (PlaceOrder, ReplaceOrder, PlaceBracketOrder)) for action in actions)
-        )
-        key = key or self._get_key()
-        return RequestDraft(key, self.chain_id, actions, now_ms + lifetime_ms, now_ms + cancel_lifetime_ms)
-
-    def _get_lifetime_ms(self, has_order: bool) -> int:
-        lifetime_s = self.settings.request_lifetime_s or REQUEST_LIFETIME_S
-        if has_order:
-            default_s = max(ORDER_LIFETIME_S, MIN_LIFETIME_INTERVAL_COUNT * self.genesis.block_interval_ms / 1000)
-            lifetime_s = self.settings.order_lifetime_s or min(lifetime_s, default_s)
-        else:
-            # A cancel must outlive the order that it names.
-            lifetime_s = max(lifetime_s, self.settings.order_lifetime_s or 0)
-        # Half of the chain's limit allows for the difference between the clocks.
-        return min(int(lifetime_s * 1000), self.genesis.max_request_lifetime_ms // 2)
+        expiries_ms = self._lifetimes.choose_expiries_ms(actions) if expiry_ms is None else (expiry_ms, expiry_ms)
+        return RequestDraft(key or self._get_key(), self.chain_id, actions, *expiries_ms)
 
     def _make_order_lookup(self, client_order_id: int, account_key: bytes | None) -> OrderLookup:
         _check_order_id("client_order_id", client_order_id)

@@ -39,13 +39,18 @@ _SCOPE_FIELDS: dict[type, str] = {
     ScheduleCancelAll: "",
     RevokeTradeKey: "trade_key",
 }
+CANCEL_TYPES = set(_SCOPE_FIELDS)
 _ORDER_CANCEL_TYPES = {CancelOrder, CancelOrderById, CancelAllInMarket}
-_ORDER_TYPES = {PlaceOrder, ReplaceOrder, PlaceBracketOrder}
+ORDER_TYPES = {PlaceOrder, ReplaceOrder, PlaceBracketOrder}
 # Their signers need no account, and a session does.
 _UNORDERED_TYPES = {Deposit, DepositOnce, UpdateOraclePrices}
-_RENEWABLE_TYPES = {*_ORDER_TYPES, *_SCOPE_FIELDS}
+_RENEWABLE_TYPES = {*ORDER_TYPES, *_SCOPE_FIELDS}
 _NO_SCOPES: frozenset[CancelScope] = frozenset()
 _ACTION_LIST_CODEC: Codec[Sequence[Action]] = Codec(list[Action])
+
+
+def get_cancel_scope(cancel: Action) -> CancelScope:
+    return type(cancel), getattr(cancel, _SCOPE_FIELDS[type(cancel)], None)
 
 
 class EncodedActions:
@@ -69,9 +74,9 @@ class Payload:
     def __init__(self, actions: Sequence[Action]) -> None:
         types = set(map(type, actions))
         self.actions = EncodedActions(list(map(resolve_transfer, actions)))
-        self.has_order = not types.isdisjoint(_ORDER_TYPES)
-        self.is_order_only = types <= _ORDER_TYPES
-        self.is_cancel_only = types <= _SCOPE_FIELDS.keys()
+        self.has_order = not types.isdisjoint(ORDER_TYPES)
+        self.is_order_only = types <= ORDER_TYPES
+        self.is_cancel_only = types <= CANCEL_TYPES
         self.is_ordered = types.isdisjoint(_UNORDERED_TYPES)
         # Any other request, such as a payment, is resent only with identical bytes.
         self.is_renewable = types <= _RENEWABLE_TYPES
@@ -81,7 +86,7 @@ class Payload:
         if not types.isdisjoint(_SCOPE_FIELDS):
             cancels = [action for action in actions if type(action) in _SCOPE_FIELDS]
             self.cancels = self.actions if self.is_cancel_only else EncodedActions(cancels)
-            scopes = [(type(cancel), getattr(cancel, _SCOPE_FIELDS[type(cancel)], None)) for cancel in cancels]
+            scopes = list(map(get_cancel_scope, cancels))
             other_indexes = (index for index, action in enumerate(actions) if type(action) not in _SCOPE_FIELDS)
             self.cancel_scopes = frozenset(scopes)
             self._leading_scopes = frozenset(scopes[: next(other_indexes, None)])

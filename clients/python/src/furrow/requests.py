@@ -16,6 +16,9 @@ from furrow.payload import EncodedActions, Payload
 
 MAX_ACTIONS = 256
 MAX_REQUEST_BYTES = 16384
+# The nonce of a batch starts with this tag, which tells its requests from those of any other session.
+_BATCH_TAG = 0xBA7C11
+_BATCH_RANDOM_BIT_COUNT = 40
 _DIGEST_PREFIX_BYTES = 16
 _MAX_VARINT_BYTES = 10
 # Of all but the actions: two keys, four integers, two tags, the action count and the signature.
@@ -67,6 +70,15 @@ def sign_body(
     digest = compute_digest(REQUEST_DOMAIN, chain_id + body)
     request_id = digest[:_DIGEST_PREFIX_BYTES] + expiry_ms.to_bytes(8, "big")
     return SignedRequest(request_id, bytes(body) + key.sign_digest(digest))
+
+
+def draw_nonce() -> int:
+    """The highest bit is for the tag of a batch, and for those that gateways refuse in a request without a Sequence."""
+    return secrets.randbits(63)
+
+
+def is_batch_nonce(nonce: int) -> bool:
+    return nonce >> _BATCH_RANDOM_BIT_COUNT == _BATCH_TAG
 
 
 def _check_u64(name: str, value: int) -> None:
@@ -145,6 +157,10 @@ class Request:
 
     @property
     def request_id(self) -> bytes:
+        is_submitted = self.was_submitted or self.wait_for_submission is not None
+        if is_submitted and self.is_cancel_only():  # It is still signed again until its deadline.
+            self._wait_for_first_version()
+            return self._sign_if_unsigned()[-1].request_id
         return self._export_version().request_id
 
     @property
@@ -198,17 +214,23 @@ class Request:
         return True
 
     def export_versions(self) -> list[SignedRequest]:
-        if self.draft is not None and not self.get_versions():
-            self.draft.check_process()
-            sequence = Sequence(1, 0) if self.draft.payload.is_ordered else None
-            # Gateways refuse some nonces with the highest bit in a request without a Sequence.
-            self.set_first_version(self.draft.sign_payload(secrets.randbits(64 if sequence else 63), sequence))
+        self._sign_if_unsigned()
         self.is_exported = True
         return list(self.get_versions())
 
-    def _export_version(self) -> SignedRequest:
+    def _sign_if_unsigned(self) -> list[SignedRequest]:
+        if self.draft is not None and not self.get_versions():
+            self.draft.check_process()
+            sequence = Sequence(1, 0) if self.draft.payload.is_ordered else None
+            self.set_first_version(self.draft.sign_payload(draw_nonce(), sequence))
+        return self.get_versions()
+
+    def _wait_for_first_version(self) -> None:
         if self.wait_for_submission is not None and not self.get_versions():
             self.wait_for_submission()
+
+    def _export_version(self) -> SignedRequest:
+        self._wait_for_first_version()
         *earlier_versions, version = self.export_versions()
         # A caller who wrongly concludes that a cancel has expired only repeats it.
         if earlier_versions and not self.has_failed and not self.is_cancel_only():
@@ -238,7 +260,8 @@ def sign_drafts(drafts: list[RequestDraft]) -> list[Request]:
     """Returns exported requests of one new session, each of which executes only after its predecessor."""
     if not all(draft.payload.is_ordered for draft in drafts):
         raise InvalidInputError("a batch cannot have deposits or oracle prices, which are unordered")
-    nonce, requests = secrets.randbits(64), list(map(Request.from_draft, drafts))
+    nonce = _BATCH_TAG << _BATCH_RANDOM_BIT_COUNT | secrets.randbits(_BATCH_RANDOM_BIT_COUNT)
+    requests = list(map(Request.from_draft, drafts))
     for index, (request, draft) in enumerate(zip(requests, drafts, strict=True)):
         request.set_first_version(draft.sign_payload(nonce, Sequence(index + 1, index)))
         request.is_exported = True

@@ -4,7 +4,6 @@ The chain executes a request only if `after` <= `current` < `number`, and then s
 version of any request can be sent anywhere, at any time. This module chooses `number`, `after` and the expiry.
 """
 
-import secrets
 from collections import OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -12,7 +11,7 @@ from typing import NamedTuple
 
 from furrow.actions import Sequence
 from furrow.payload import NO_ACTIONS, CancelScope, EncodedActions
-from furrow.requests import SignedRequest, sign_body
+from furrow.requests import SignedRequest, draw_nonce, sign_body
 from furrow.submission import Submission, Version
 
 # With this many versions, a request gets another only if the latest one cannot execute.
@@ -44,6 +43,9 @@ class SessionOptions:
     waits_for_predecessor: bool = False
     # If it is set, the numbers are Unix times in microseconds, and so continue those of an earlier process.
     nonce: int | None = None
+    # No number ends an earlier process's requests in other sessions, so requests wait until those have expired.
+    min_block_time_ms: int = 0
+    max_cancel_lifetime_ms: int | None = None  # Of one version. It lowers the limit of CANCEL_LIFETIME_SHARE.
 
 
 class _Predecessors:
@@ -57,7 +59,7 @@ class _Predecessors:
         if not submission.is_abandoned:
             self._last_number = submission.number
         if submission.has_pending_cancels(block_time_ms):
-            for scope in submission.payload.cancel_scopes:
+            for scope in submission.cancel_scopes:
                 self._cancel_numbers.pop(scope, None)
                 self._cancel_numbers[scope] = submission.number
 
@@ -70,7 +72,7 @@ class _Predecessors:
 
     def choose_after(self, submission: Submission, actions: EncodedActions, waits_for_predecessor: bool) -> int:
         payload = submission.payload
-        is_cancel_only = actions is payload.cancels or actions is NO_ACTIONS
+        is_cancel_only = actions is submission.cancels or actions is NO_ACTIONS
         after = self._last_number if waits_for_predecessor and not is_cancel_only else 0
         for scope, number in reversed(self._cancel_numbers.items()):
             if actions is NO_ACTIONS or not payload.repeats_cancel(scope):
@@ -87,7 +89,7 @@ class Session:
     def __init__(self, options: SessionOptions, signer: bytes, nonce: int | None = None) -> None:
         self.signer, self.is_own = signer, nonce is None
         if nonce is None:
-            nonce = secrets.randbits(64) if options.nonce is None else options.nonce
+            nonce = draw_nonce() if options.nonce is None else options.nonce
         self.nonce = nonce
         self.last_number = 0
         self._max_deadline_ms = 0
@@ -113,12 +115,9 @@ class Session:
         submission.expiry_ms = min(submission.expiry_ms, submission.deadline_ms)
         submission.cancel_deadline_ms = min(submission.cancel_deadline_ms, submission.deadline_ms)
         actions = submission.payload.actions
-        after = self._predecessors.choose_after(submission, actions, self._options.waits_for_predecessor)
-        expiry_ms = submission.deadline_ms
-        if is_block_time_recent(clock, self._options.max_lifetime_ms):
-            expiry_ms = self._choose_expiry_ms(submission, actions, clock)
-        signed = self._sign_actions(submission, actions, expiry_ms, after)
-        if not submission.request.set_first_version(signed):
+        after = self._choose_after(submission, actions)
+        signed = self._sign_actions(submission, actions, self._choose_expiry_ms(submission, actions, clock), after)
+        if not submission.request.set_first_version(signed) and not submission.is_abandoned:
             return False
         submission.versions.append(Version(submission, signed, actions, after))
         return True
@@ -127,8 +126,10 @@ class Session:
         """`submission` is signed, with a number above `last_number` or with none."""
         self.submissions[submission], submission.session = None, self
         self.last_number, self.is_closing = submission.number, False
+        if not self.is_own:
+            self._set_exported_deadlines(submission, clock)
         if submission.is_abandoned:
-            self._update_version(submission, submission.payload.cancels, clock, needs_new_bytes=False)
+            self._update_substitute(submission, clock, needs_noop=False, needs_new_bytes=False)
         else:
             submission.current = submission.versions[-1]
         if self.is_own:
@@ -156,8 +157,7 @@ class Session:
             is_repeated = endpoint in version.endpoints and endpoint not in version.holders
             is_affordable = is_small and len(submission.versions) < MAX_VERSION_COUNT
             needs_new_bytes = is_affordable and version.unrefused_send_count > 0 and (may_be_skipped or is_repeated)
-            if submission.request.is_exported and submission.payload.is_cancel_only:
-                submission.stop_renewing_cancels()
+            self._limit_cancel_deadline(submission)
             if not submission.is_abandoned:
                 self._update_version(submission, submission.payload.actions, clock, needs_new_bytes)
                 if submission.current is None:
@@ -189,6 +189,14 @@ class Session:
         self._unproven = [entry for entry in others if not (entry.is_disproved or entry.has_outcome)]
         return others
 
+    def apply_substitute_receipt(
+        self, replaced: Submission, time_ms: int, read_previous: Callable[[], int]
+    ) -> list[Submission]:
+        """Like `apply_receipt`, for a version of `replaced` without all of its actions."""
+        others = self.apply_receipt(replaced, time_ms, read_previous)
+        replaced.is_disproved = self.is_covered(replaced, time_ms)
+        return others
+
     def is_covered(self, submission: Submission, time_ms: int) -> bool:
         """True if the session's record at the block time `time_ms` exists whenever `submission` can execute."""
         return time_ms <= submission.deadline_ms <= time_ms + self._options.max_lifetime_ms
@@ -201,8 +209,20 @@ class Session:
         max_lifetime_ms = self._options.max_lifetime_ms
         if is_block_time_recent(clock, max_lifetime_ms):
             return clock.block_time_ms + max_lifetime_ms
-        expiry_ms = submission.cancel_deadline_ms if submission.payload.is_cancel_only else submission.expiry_ms
+        expiry_ms = submission.cancel_deadline_ms if submission.cancel_scopes else submission.expiry_ms
         return min(expiry_ms, clock.local_time_ms + max_lifetime_ms // 2)
+
+    def _set_exported_deadlines(self, submission: Submission, clock: Clock) -> None:
+        """Unless its bytes have left this process, it executes after the verified block, like an unsigned request."""
+        if submission.number and submission.can_renew_cancels():
+            submission.deadline_ms = max(submission.deadline_ms, self._compute_deadline_ms(submission, clock))
+        limit_ms = max(submission.deadline_ms, submission.expiry_ms)
+        submission.cancel_deadline_ms = min(submission.cancel_deadline_ms, limit_ms)
+
+    def _limit_cancel_deadline(self, submission: Submission) -> None:
+        """An exported request of only cancels is not signed again."""
+        if submission.request.is_exported and submission.cancels is submission.payload.actions:
+            submission.stop_renewing_cancels()
 
     def _list_noop_candidates(self) -> set[Submission]:
         """Any later receipt is a proof, so only the newest request needs one, and those that a fixed `after` names."""
@@ -221,15 +241,23 @@ class Session:
     def _update_substitute(self, submission: Submission, clock: Clock, needs_noop: bool, needs_new_bytes: bool) -> None:
         submission.current = None
         if submission.has_pending_cancels(clock.block_time_ms):
-            if not submission.payload.is_cancel_only:
-                self._update_version(submission, submission.payload.cancels, clock, needs_new_bytes)
+            if submission.cancels is not submission.payload.actions:
+                self._update_version(submission, submission.cancels, clock, needs_new_bytes)
         elif needs_noop:
             self._update_version(submission, NO_ACTIONS, clock, needs_new_bytes)
         if submission.current is None and not submission.can_take_effect(clock.block_time_ms):
-            del self.submissions[submission]
-            submission.remove_from_queue(EXPIRY_REASON)
-            if submission.number and not submission.has_outcome:
-                self._unproven.append(submission)
+            self._remove_submission(submission)
+
+    def _remove_submission(self, submission: Submission) -> None:
+        del self.submissions[submission]
+        submission.remove_from_queue(EXPIRY_REASON)
+        if submission.number and not submission.has_outcome:
+            self._unproven.append(submission)
+
+    def _choose_after(self, submission: Submission, actions: EncodedActions) -> int:
+        if not self.is_own:
+            return submission.versions[-1].after
+        return self._predecessors.choose_after(submission, actions, self._options.waits_for_predecessor)
 
     def _update_version(
         self, submission: Submission, actions: EncodedActions, clock: Clock, needs_new_bytes: bool
@@ -240,9 +268,7 @@ class Session:
         submission.current = version if is_usable else None
         if submission.key is None or not submission.number or not self._is_renewable(submission):
             return
-        after = version.after
-        if self.is_own:
-            after = self._predecessors.choose_after(submission, actions, self._options.waits_for_predecessor)
+        after = self._choose_after(submission, actions)
         is_after_obsolete = version.after > max(after, self._proven_number) and not version.holders
         if is_usable and not needs_new_bytes and not is_after_obsolete:
             return
@@ -251,7 +277,8 @@ class Session:
         while expiry_ms in used_expiries_ms:
             expiry_ms -= 1
         # Without a recent block, an earlier version could outlast the record that the new one would leave.
-        if expiry_ms < min_expiry_ms or submission.deadline_ms > clock.block_time_ms + self._options.max_lifetime_ms:
+        min_record_expiry_ms = max(expiry_ms, clock.block_time_ms + self._options.max_lifetime_ms)
+        if expiry_ms < min_expiry_ms or submission.deadline_ms > min_record_expiry_ms:
             return
         signed = self._sign_actions(submission, actions, expiry_ms, after)
         if submission.is_abandoned or submission.request.add_version(signed):
@@ -261,15 +288,20 @@ class Session:
             submission.versions.append(submission.current)
 
     def _choose_expiry_ms(self, submission: Submission, actions: EncodedActions, clock: Clock) -> int:
-        if actions is not NO_ACTIONS and actions is not submission.payload.cancels:
+        if actions is not NO_ACTIONS and actions is not submission.cancels:
             return submission.expiry_ms
+        if submission.deadline_ms > clock.block_time_ms + self._options.max_lifetime_ms and actions is not NO_ACTIONS:
+            return min(submission.deadline_ms, submission.cancel_deadline_ms)
         limit_ms = submission.deadline_ms if actions is NO_ACTIONS else submission.cancel_deadline_ms
         lifetime_ms = int(CANCEL_LIFETIME_SHARE * self._options.max_lifetime_ms)
-        return min(limit_ms, max(clock) + lifetime_ms)
+        return min(limit_ms, max(clock) + min(lifetime_ms, self._options.max_cancel_lifetime_ms or lifetime_ms))
 
     def _sign_actions(
         self, submission: Submission, actions: EncodedActions, expiry_ms: int, after: int
     ) -> SignedRequest:
         assert submission.key is not None
-        sequence = Sequence(submission.number, after)
+        sequence = Sequence(self._get_version_number(submission), after)
         return sign_body(submission.key, self._options.chain_id, actions, expiry_ms, submission.nonce, sequence)
+
+    def _get_version_number(self, submission: Submission) -> int:
+        return submission.number

@@ -8,9 +8,9 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Protocol
 
-from furrow.actions import ScheduleCancelAll
+from furrow.actions import ACTION_CODEC, ScheduleCancelAll
 from furrow.keys import Key
-from furrow.payload import EncodedActions, Payload
+from furrow.payload import CancelScope, EncodedActions, Payload, get_cancel_scope
 from furrow.requests import MAX_ACTIONS, Request, SignedRequest
 from furrow.results import Refused, Result
 from furrow.waiter import Waiter
@@ -23,7 +23,9 @@ class ReceiptHandler(Protocol):
         self, executed: "Submission", time_ms: int, read_previous: Callable[[], int]
     ) -> list["Submission"]: ...
 
-    def is_covered(self, submission: "Submission", time_ms: int) -> bool: ...
+    def apply_substitute_receipt(
+        self, replaced: "Submission", time_ms: int, read_previous: Callable[[], int]
+    ) -> list["Submission"]: ...
 
 
 class Version:
@@ -74,6 +76,10 @@ class Submission:
     expiry_ms: int
     cancel_deadline_ms: int  # Its cancels are retried, and later requests wait for them, until this block time.
     account_key: bytes = field(init=False)
+    # The cancels of `payload` that are not void, and their scopes.
+    cancels: EncodedActions = field(init=False)
+    cancel_scopes: frozenset[CancelScope] = field(init=False)
+    void_expiry_ms: int = -1  # Until this block time, a version with void cancels can execute.
     session: ReceiptHandler | None = None  # None while it waits in the queue of its account.
     index: int = 0  # In its account's order of submission.
     nonce: int = 0
@@ -83,6 +89,7 @@ class Submission:
     current: Version | None = None  # The one that is being sent.
     is_queued: bool = True  # Later requests of its account can depend on it.
     has_capacity: bool = False  # It does not wait for `max_in_flight_requests`.
+    is_expedited: bool = False  # A revocation that waits for no other session.
     is_abandoned: bool = False  # Only substitutes are still sent.
     is_disproved: bool = False
     failure_reason: str = ""
@@ -100,9 +107,11 @@ class Submission:
 
     def __post_init__(self) -> None:
         self.account_key = self.request.account_key
+        self.cancels, self.cancel_scopes = self.payload.cancels, self.payload.cancel_scopes
 
     def abandon_actions(self, reason: str) -> None:
         """Ends the sending of all but its cancels. The first reason is reported."""
+        self.load_versions_if_exported()
         self.is_abandoned, self.failure_reason = True, self.failure_reason or reason
 
     def remove_from_queue(self, reason: str) -> None:
@@ -116,10 +125,35 @@ class Submission:
         return [version for version in self.versions if not version.is_substitute and version.may_have_executed()]
 
     def has_pending_cancels(self, block_time_ms: int) -> bool:
-        return bool(self.payload.cancel_scopes) and block_time_ms <= self.cancel_deadline_ms
+        return bool(self.cancel_scopes) and block_time_ms <= self.cancel_deadline_ms
 
     def can_take_effect(self, block_time_ms: int) -> bool:
-        return self.has_pending_cancels(block_time_ms) or self.can_execute_fully(block_time_ms)
+        """A void cancel counts, because it would remove a later order with its id."""
+        has_cancels = self.has_pending_cancels(block_time_ms) or block_time_ms <= self.void_expiry_ms
+        return has_cancels or self.can_execute_fully(block_time_ms)
+
+    def can_change_state(self, block_time_ms: int) -> bool:
+        """Like `can_take_effect`, provided that no later order executes."""
+        return self.has_pending_cancels(block_time_ms) or self.can_execute_other_actions(block_time_ms)
+
+    def can_execute_other_actions(self, block_time_ms: int) -> bool:
+        """True if any action that is not a cancel can still execute."""
+        return not self.payload.is_cancel_only and self.can_execute_fully(block_time_ms)
+
+    def can_renew_cancels(self) -> bool:
+        """True if no version has left this process, so that the next verified block sets the cancels' deadline."""
+        is_final = self.payload.is_cancel_only and self.request.is_exported
+        return bool(self.cancel_scopes) and self.key is not None and not (is_final or self.request.may_be_held)
+
+    def remove_void_cancels(self, is_void: Callable[[CancelScope], bool], reason: str) -> None:
+        """If it has any, it is abandoned, and its substitutes have only the other cancels."""
+        scopes = frozenset(scope for scope in self.cancel_scopes if not is_void(scope))
+        if scopes != self.cancel_scopes:
+            self.abandon_actions(reason)
+            cancels = ACTION_CODEC.decode_values(self.cancels.data)
+            self.cancels = EncodedActions([cancel for cancel in cancels if get_cancel_scope(cancel) in scopes])
+            self.cancel_scopes = scopes
+            self.void_expiry_ms = max((version.expiry_ms for version in self.versions), default=-1)
 
     def can_execute_fully(self, block_time_ms: int) -> bool:
         if not self.is_abandoned:
@@ -132,18 +166,24 @@ class Submission:
             return
         schedules = [cancel for cancel in earlier.payload.decode_cancels() if type(cancel) is ScheduleCancelAll]
         self.payload = self.request.draft.payload = Payload([*self.payload.decode_cancels(), schedules[-1]])
+        self.cancels, self.cancel_scopes = self.payload.cancels, self.payload.cancel_scopes
 
     def stop_renewing_cancels(self) -> None:
         self.cancel_deadline_ms = min(self.cancel_deadline_ms, max(version.expiry_ms for version in self.versions))
 
+    def load_versions_if_exported(self) -> None:
+        """The caller can export a request while it waits. After its failure, that no longer concerns its cancels."""
+        if not self.versions and not self.is_abandoned and self.request.get_versions():
+            self.load_exported_versions()
+
     def load_exported_versions(self) -> None:
-        """For a request that was signed before this submission."""
-        for signed in self.request.export_versions():
+        """For a request that was signed before its admission."""
+        for signed in self.request.get_versions():
             body, sequence = signed.decode_body()
             self.nonce, self.number = body.nonce, sequence.number if sequence else 0
             self.versions.append(Version(self, signed, self.payload.actions, sequence.after if sequence else 0))
         expiries_ms = [version.expiry_ms for version in self.versions]
-        self.expiry_ms = self.cancel_deadline_ms = max(expiries_ms)
+        self.expiry_ms = max(expiries_ms)
         # The record of a session outlasts the expiry of each request that has executed in it.
         self.deadline_ms = min(expiries_ms)
 
@@ -161,5 +201,6 @@ def make_submission(request: Request, default_key: Key | None, now: float) -> Su
         key = default_key if is_signer else None
         submission = Submission(request, Payload(body.actions), key, body.signer, now, body.expiry_ms, body.expiry_ms)
     if request.get_versions() or not submission.payload.is_ordered:
+        request.export_versions()
         submission.load_exported_versions()
     return submission

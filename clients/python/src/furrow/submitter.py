@@ -11,15 +11,18 @@ from furrow.answers import AnswerHandler
 from furrow.block_time import BlockTimeSource
 from furrow.errors import ConfigurationError
 from furrow.keys import Key
+from furrow.lifetimes import Lifetimes
 from furrow.monitor import ChainMonitor
 from furrow.outcomes import OutcomeTracker
 from furrow.proofs import ProofVerifier
+from furrow.queries import QueryRunner
 from furrow.request_connection import RequestConnectionPool
 from furrow.requests import Request
 from furrow.results import Refused
 from furrow.session import SessionOptions
 from furrow.submission import Submission, make_submission
 from furrow.transport import Transport
+from furrow.void_cancels import VoidCancelChecker
 from furrow.waiter import Capacity, Waiter
 
 TIMER_INTERVAL_S = 0.02
@@ -30,7 +33,15 @@ MAX_IDLE_ACCOUNT_COUNT = 16_384
 
 
 class Submitter:
-    def __init__(self, transport: Transport, verifier: ProofVerifier, monitor: ChainMonitor, key: Key | None) -> None:
+    def __init__(
+        self,
+        transport: Transport,
+        verifier: ProofVerifier,
+        monitor: ChainMonitor,
+        key: Key | None,
+        queries: QueryRunner,
+        lifetimes: Lifetimes,
+    ) -> None:
         genesis, settings = transport.genesis, transport.settings
         self._transport = transport
         self._monitor = monitor
@@ -41,6 +52,8 @@ class Submitter:
             min_lifetime_ms=genesis.block_interval_ms,
             waits_for_predecessor=settings.retry_refused_orders,
             nonce=settings.session_nonce,
+            min_block_time_ms=lifetimes.start_time_ms,
+            max_cancel_lifetime_ms=lifetimes.restart_wait_ms or None,
         )
         # By account key. An account has a sender while it has queued requests.
         self._senders: dict[bytes, AccountSender] = {}
@@ -48,7 +61,10 @@ class Submitter:
         self._pool = RequestConnectionPool(transport, self._handle_frame, self._handle_connection_failure)
         self._outcomes = OutcomeTracker(transport, self._pool)
         self._answers = AnswerHandler(transport, verifier, monitor, self._pool, self._outcomes, self._senders)
-        self._block_time = BlockTimeSource(transport, verifier, self._handle_block_time, self._record_failure)
+        self._block_time = BlockTimeSource(
+            transport, verifier, self._handle_block_time, self._record_failure, lifetimes.start_time_ms
+        )
+        self._void_cancels = VoidCancelChecker(queries, self._handle_void_cancels)
         self._timer: asyncio.TimerHandle | None = None
         self._scan_time = 0.0
 
@@ -98,7 +114,7 @@ class Submitter:
         self._remove_versions()
         if self._timer is not None:
             self._timer.cancel()
-        await asyncio.gather(self._pool.close(), self._block_time.close())
+        await asyncio.gather(self._pool.close(), self._block_time.close(), self._void_cancels.close())
 
     def _remove_versions(self) -> None:
         for version in list(self._pool.versions.values()):
@@ -168,6 +184,15 @@ class Submitter:
                 sender.queue.expire_waiting(clock, self._outcomes.last_connection_failure)
                 if not is_sending:
                     sender.resend_submissions(clock, now)
+                if sender.has_stalled_cancels and not self._void_cancels.is_checking(account_key):
+                    sender.has_stalled_cancels = False
+                    if submissions := sender.queue.list_checkable_cancels(clock.block_time_ms):
+                        self._void_cancels.start_check(account_key, submissions)
+            self._advance_account(account_key)
+
+    def _handle_void_cancels(self, account_key: bytes) -> None:
+        if (sender := self._senders.get(account_key)) is not None:
+            sender.resend_submissions(self._block_time.read_clock(), time.monotonic())
             self._advance_account(account_key)
 
     def _handle_frame(self, endpoint: str, frame: frames.ServerFrame) -> None:

@@ -1,0 +1,72 @@
+"""Removes the stalled cancels that can change nothing, so that later requests do not wait for their allowance."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
+from furrow.actions import CancelAllInMarket, CancelOrder, CancelOrderById, CancelTriggerOrder
+from furrow.errors import FurrowError
+from furrow.payload import SCHEDULE, CancelScope
+from furrow.proof_records import AccountQuery
+from furrow.proven_state import ProvenState
+from furrow.queries import QueryRunner
+from furrow.submission import Submission
+
+CHECK_INTERVAL_S = 0.5
+VOID_REASON = "it lacked allowance, and its cancels name no open order"
+_TARGETED_TYPES = {CancelOrder, CancelOrderById, CancelTriggerOrder, CancelAllInMarket}
+
+
+def read_open_scopes(state: ProvenState, account_key: bytes) -> set[CancelScope]:
+    """Returns the scopes of _TARGETED_TYPES that have an order, or will have one once a trigger order fires."""
+    account, scopes = state.find_account(account_key), set[CancelScope]()
+    orders = state.read_open_orders(account_key)
+    scopes.update((CancelOrderById, order.order_id) for order in orders)
+    for entry in orders + (account.trigger_orders if account else []):
+        scopes |= {(CancelOrder, entry.client_order_id), (CancelTriggerOrder, entry.client_order_id)}
+        scopes.add((CancelAllInMarket, entry.market))
+    return scopes
+
+
+def remove_void_cancels(submissions: list[Submission], open_scopes: set[CancelScope]) -> None:
+    """`submissions` are a result of `list_checkable_cancels`, and `open_scopes` are of a later state."""
+    queued = [entry for entry in submissions if entry.is_queued]
+    # No order lies between them, so only the last schedule of each session matters.
+    last_schedules = {entry.session: entry for entry in queued if SCHEDULE in entry.cancel_scopes}
+    for submission in queued:
+        void_scopes = {scope for scope in submission.cancel_scopes - open_scopes if scope[0] in _TARGETED_TYPES}
+        if last_schedules.get(submission.session) is not submission:
+            void_scopes.add(SCHEDULE)
+        submission.remove_void_cancels(void_scopes.__contains__, VOID_REASON)
+
+
+class VoidCancelChecker:
+    """Runs at most one query for each account, and one in each CHECK_INTERVAL_S."""
+
+    def __init__(self, queries: QueryRunner, on_check: Callable[[bytes], None]) -> None:
+        self._queries = queries
+        self._on_check = on_check
+        self._tasks: dict[bytes, asyncio.Task[None]] = {}
+
+    def is_checking(self, account_key: bytes) -> bool:
+        return account_key in self._tasks
+
+    def start_check(self, account_key: bytes, submissions: list[Submission]) -> None:
+        self._tasks[account_key] = asyncio.create_task(self._check_cancels(account_key, submissions))
+
+    async def close(self) -> None:
+        tasks = list(self._tasks.values())
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _check_cancels(self, account_key: bytes, submissions: list[Submission]) -> None:
+        try:
+            with suppress(FurrowError):  # The next refusal starts another check.
+                query = AccountQuery(account_key, True)
+                scopes = await self._queries.fetch_state(query, lambda state: read_open_scopes(state, account_key))
+                remove_void_cancels(submissions, scopes)
+                self._on_check(account_key)
+            await asyncio.sleep(CHECK_INTERVAL_S)
+        finally:
+            del self._tasks[account_key]
