@@ -54,7 +54,10 @@ def test_lock_file_names_no_registry():
         ("failover", "localnet"),
         ("epochs", "localnet"),
         ("subaccounts", "localnet"),
-        *((name, "shared_localnet") for name in ("trading", "market-data", "ccxt", "triggers", "false-endpoint")),
+        *(
+            (name, "shared_localnet")
+            for name in ("trading", "market-data", "ccxt", "triggers", "false-endpoint", "cancels")
+        ),
     ],
 )
 def test_localnet_tests_pass(name, fixture_name, request, monkeypatch):

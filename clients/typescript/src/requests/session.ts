@@ -8,11 +8,14 @@ import { bytesToHex } from "../encoding/bytes.js";
 import type { Action, RequestBody } from "../encoding/records.js";
 import { generateRandomId } from "../integers.js";
 import type { Result } from "./outcomes.js";
+import { PendingCancels } from "./pending-cancels.js";
 import type { EncodedRequest } from "./signing.js";
 import type { Submission, Version } from "./submission.js";
 
 /** With this many versions, a request gets another only if the latest one cannot execute. */
 const MAX_VERSION_COUNT = 32;
+/** The same holds among more undecided requests than this, where the signatures would cost more than a timeout. */
+const MAX_RENEWED_REQUEST_COUNT = 512;
 const NO_ACTIONS: Action[] = [];
 
 export interface Clock {
@@ -36,8 +39,9 @@ export class Session {
   readonly submissions = new Set<Submission>();
   private readonly nonce = generateRandomId();
   private readonly versions = new Map<string, Version>();
-  /** The latest pending cancel of each scope. */
-  private readonly pendingCancels = new Map<string, { cancel: Action; number: number }>();
+  private pendingCancels = new PendingCancels();
+  /** The `after` of each request that is resent only with identical bytes. */
+  private fixedAfterNumbers = new Set<number | undefined>();
   private lastNumber = 0;
   private provenNumber = 0;
 
@@ -45,6 +49,10 @@ export class Session {
 
   findVersion(requestId: Uint8Array): Version | undefined {
     return this.versions.get(bytesToHex(requestId));
+  }
+
+  findVersions(requestIds: Uint8Array[]): Version[] {
+    return requestIds.flatMap((id) => this.findVersion(id) ?? []);
   }
 
   /** Numbers `submission`, and returns the version to send. */
@@ -56,10 +64,19 @@ export class Session {
     return this.selectVersion(submission, clock);
   }
 
-  /** Returns the versions to send after a refusal or a timeout. */
+  /** Returns the current versions after a refusal or a timeout. Those that must be sent again have no holder. */
   renewVersions(clock: Clock): Version[] {
-    this.pendingCancels.clear();
-    return [...this.submissions].flatMap((submission) => this.selectVersion(submission, clock) ?? []);
+    this.pendingCancels = new PendingCancels();
+    const fixed = [...this.submissions].filter(({ payload, abandonReason }) => !payload.isRenewable && !abandonReason);
+    this.fixedAfterNumbers = new Set(fixed.map(({ current }) => current?.after));
+    const resentNumbers = new Set<number>();
+    return [...this.submissions].flatMap((submission) => {
+      // A block may have skipped a version that waits for a resent one.
+      if (submission.current && resentNumbers.has(submission.current.after)) submission.current.holderUrls.clear();
+      const version = this.selectVersion(submission, clock);
+      if (version?.holderUrls.size === 0 && submission.number !== 0) resentNumbers.add(submission.number);
+      return version ?? [];
+    });
   }
 
   /** Reports the result of `version`, and the failure of each request that its receipt disproves. */
@@ -80,32 +97,34 @@ export class Session {
   removeSubmission(submission: Submission): void {
     this.submissions.delete(submission);
     for (const { id } of submission.versions) this.versions.delete(bytesToHex(id));
-    for (const scope of submission.payload.cancelsByScope.keys()) {
-      if (this.pendingCancels.get(scope)?.number === submission.number) this.pendingCancels.delete(scope);
-    }
+    this.pendingCancels.removeRequest(submission);
+    submission.current = undefined;
   }
 
   private selectVersion(submission: Submission, clock: Clock): Version | undefined {
     const { payload, number } = submission;
-    if (number !== 0 && number <= this.provenNumber) return undefined;
+    if (number !== 0 && number <= this.provenNumber) return (submission.current = undefined);
     let version = submission.abandonReason ? undefined : this.renewVersion(submission, payload.actions, clock);
     if (!version) submission.abandonReason ??= "it expired";
     if (submission.hasPendingCancels(clock.blockTimeMs)) {
-      version ??= this.renewVersion(submission, payload.cancels, clock);
-      for (const [scope, cancel] of payload.cancelsByScope) this.pendingCancels.set(scope, { cancel, number });
-    } else if (number !== 0 && number === this.lastNumber && !submission.isSettled) {
-      // Any later receipt decides an abandoned request, so only the newest one needs a version without actions.
+      version ??= this.renewVersion(submission, submission.cancels, clock);
+      this.pendingCancels.addRequest(submission);
+    } else if (this.needsNoOp(submission)) {
       version ??= this.renewVersion(submission, NO_ACTIONS, clock);
     }
-    return version;
+    if (version?.actions !== submission.current?.actions) submission.declineCount = 0;
+    return (submission.current = version);
+  }
+
+  /** Any later receipt decides an abandoned request, so only the newest needs one, and those that a payment names. */
+  private needsNoOp({ number, isSettled }: Submission): boolean {
+    return number !== 0 && ((number === this.lastNumber && !isSettled) || this.fixedAfterNumbers.has(number));
   }
 
   private chooseAfter({ payload }: Submission, actions: Action[]): number {
-    let after = 0;
-    for (const [scope, { cancel, number }] of this.pendingCancels) {
-      if (number > after && (actions === NO_ACTIONS || !payload.repeatsCancel(scope, cancel))) after = number;
-    }
-    return after;
+    return this.pendingCancels.findLastNumber(
+      (scope, cancel) => actions !== NO_ACTIONS && payload.repeatsCancel(scope, cancel),
+    );
   }
 
   /** Returns a version with `actions` that nodes accept, or undefined if there can be none. */
@@ -117,13 +136,15 @@ export class Session {
     const usable = latest?.actions === actions && latest.expiryMs >= minExpiryMs ? latest : undefined;
     if (latest && actions === payload.actions && !payload.isRenewable) return usable;
     const after = this.chooseAfter(submission, actions);
-    // An accepted version needs new bytes, because leaders drop those that an uncommitted block has skipped.
-    if (usable?.after === after && (usable.isRefused || versions.length >= MAX_VERSION_COUNT)) return usable;
+    if (usable && usable.after <= Math.max(after, this.provenNumber)) {
+      // A lost version needs new bytes, because leaders drop those that an uncommitted block has skipped.
+      const isAffordable = versions.length < MAX_VERSION_COUNT && this.submissions.size <= MAX_RENEWED_REQUEST_COUNT;
+      if (usable.isRefused || usable.holderUrls.size > 0 || !isAffordable) return usable;
+    }
+    const hasOnlyCancels = actions === submission.cancels;
     let expiryMs =
-      actions === NO_ACTIONS || actions === payload.cancels
-        ? nowMs + this.options.cancelLifetimeMs
-        : submission.expiryMs;
-    expiryMs = Math.min(expiryMs, actions === payload.cancels ? submission.cancelDeadlineMs : submission.deadlineMs);
+      actions === NO_ACTIONS || hasOnlyCancels ? nowMs + this.options.cancelLifetimeMs : submission.expiryMs;
+    expiryMs = Math.min(expiryMs, hasOnlyCancels ? submission.cancelDeadlineMs : submission.deadlineMs);
     while (versions.some((version) => version.expiryMs === expiryMs)) expiryMs--;
     return expiryMs < minExpiryMs ? usable : this.signVersion(submission, actions, after, expiryMs);
   }
@@ -141,6 +162,7 @@ export class Session {
       after,
       expiryMs,
       isRefused: false,
+      holderUrls: new Set<string>(),
       expiryReporters: new Set<string>(),
     };
     submission.versions.push(version);

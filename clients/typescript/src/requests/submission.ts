@@ -11,6 +11,8 @@ export interface Version extends EncodedRequest {
   after: number;
   expiryMs: number;
   isRefused: boolean;
+  /** The endpoints that are still expected to get it committed. */
+  holderUrls: Set<string>;
   /** The endpoints that report it as expired. */
   expiryReporters: Set<string>;
 }
@@ -20,6 +22,10 @@ export class Submission {
   readonly versions: Version[] = [];
   readonly refusingUrls = new Set<string>();
   readonly permanentlyRefusingUrls = new Set<string>();
+  /** The cancels of `payload` that are not void. */
+  cancels: Action[];
+  /** The version that is being sent. */
+  current: Version | undefined;
   /** It is 0 until the request is signed, and for an unordered request. */
   number = 0;
   /** No version expires later. */
@@ -29,7 +35,8 @@ export class Submission {
   lastRefusal: RefusedFrame | undefined;
   isSettled = false;
   sendTimeMs = 0;
-  sendCount = 0;
+  /** How often endpoints have declined a version with the actions of `current`. */
+  declineCount = 0;
 
   /** `expiryMs` limits the version with all actions, and `cancelDeadlineMs` the cancels. */
   constructor(
@@ -38,7 +45,13 @@ export class Submission {
     readonly expiryMs: number,
     public cancelDeadlineMs: number,
     private readonly onOutcome: (outcome: Result | Error) => void,
-  ) {}
+  ) {
+    this.cancels = payload.cancels;
+  }
+
+  isCancelOrNoOp({ actions }: Version): boolean {
+    return this.payload.isCancelOnly || actions !== this.payload.actions;
+  }
 
   /** Returns the versions with all actions. */
   listFullVersions(): Version[] {
@@ -46,7 +59,7 @@ export class Submission {
   }
 
   hasPendingCancels(blockTimeMs: number): boolean {
-    return this.payload.isOrdered && this.payload.cancels.length > 0 && blockTimeMs <= this.cancelDeadlineMs;
+    return this.payload.isOrdered && this.cancels.length > 0 && blockTimeMs <= this.cancelDeadlineMs;
   }
 
   /** Only the first outcome counts. */

@@ -1,28 +1,19 @@
 import type { BlockStamp } from "../chain/verifier.js";
 import { decodeValues } from "../encoding/decoder.js";
-import type { CommittedFrame, ErrorCode, RefusedFrame, SkippedFrame } from "../encoding/records.js";
-import { Connection } from "../network/connection.js";
+import type { CommittedFrame, ErrorCode, RefusedFrame } from "../encoding/records.js";
 import { type Endpoints, RETRY_DELAY_MS } from "../network/endpoints.js";
+import type { ConnectionPool } from "./connections.js";
 import type { Session } from "./session.js";
-import type { Submission, Version } from "./submission.js";
+import type { Version } from "./submission.js";
 
-/** This many of the largest requests fit a node's limit of 1 MiB for a message. */
-const REQUESTS_PER_FRAME = 60;
 const PERMANENT_REFUSALS: ErrorCode[] = ["malformed", "too_large", "invalid_signature", "unknown_account"];
 /** A node can lack a new account or trade key for this long. */
 const ACCOUNT_PROPAGATION_MS = 1000;
-
-export function sendVersions(connection: Connection, type: "submit" | "watch", versions: Version[]): void {
-  for (let index = 0; index < versions.length; index += REQUESTS_PER_FRAME) {
-    const batch = versions.slice(index, index + REQUESTS_PER_FRAME);
-    if (type === "watch") connection.sendFrame({ type, requestIds: batch.map(({ id }) => id) });
-    else connection.sendFrame({ type, requests: batch.map(({ bytes }) => bytes), sendPendingResults: false });
-  }
-}
+/** For this long after an expiry, f + 1 endpoints are asked for their reports. Then 2f + 1 are. */
+const NARROW_POLL_MS = 1000;
 
 /** Decides the outcomes of a session's requests from proofs, and from the claims of f + 1 endpoints. */
 export class OutcomeTracker {
-  private readonly polledUrls = new Set<string>();
   private nextPollTimeMs = 0;
 
   constructor(
@@ -30,29 +21,25 @@ export class OutcomeTracker {
     private readonly session: Session,
   ) {}
 
-  /** Returns a submission that `frame` decides, if there is any. Throws ProofError for a false proof. */
-  async applyCommit(url: string, { finality, pages }: CommittedFrame): Promise<Submission | undefined> {
+  /** Returns a version that `frame` proves, if there is any. Throws ProofError for a false proof. */
+  async applyCommit(url: string, { finality, pages }: CommittedFrame): Promise<Version | undefined> {
     const proof = { finality, pages };
     const { receipts, ...block } = await this.endpoints.verifier.verifyReceipts(proof, url);
-    let submission;
+    let executed;
     for (const { requestId, encodedEvents } of receipts) {
       const version = requestId && this.session.findVersion(requestId);
       if (!version) continue;
       this.session.applyResult(version, { ...block, requestId, events: decodeValues("Event", encodedEvents), proof });
-      submission ??= version.submission;
+      executed ??= version;
     }
-    return submission;
+    return executed;
   }
 
-  /** Returns whether the requests must be sent again. */
-  applyRefusal(url: string, frame: RefusedFrame): boolean {
-    // Another version or a later request has executed, and its receipt decides.
-    if (frame.code === "superseded") return false;
+  /** Returns the refused versions. */
+  applyRefusal(url: string, frame: RefusedFrame): Version[] {
     const { confirmationCount, urls } = this.endpoints;
-    const versions = frame.requestIds.flatMap((id) => this.session.findVersion(id) ?? []);
-    for (const version of versions) {
-      const { submission } = version;
-      version.isRefused = true;
+    const versions = this.session.findVersions(frame.requestIds);
+    for (const { submission } of versions) {
       submission.lastRefusal = frame;
       if (frame.code === "unknown_account" && Date.now() < submission.startTimeMs + ACCOUNT_PROPAGATION_MS) continue;
       const refusalCount = submission.refusingUrls.add(url).size;
@@ -63,21 +50,14 @@ export class OutcomeTracker {
         submission.abandonReason ??= `${refusalCount} endpoints refused it`;
       }
     }
-    return versions.length > 0;
-  }
-
-  /** False if only versions were skipped that are replaced or decided. */
-  needsResend({ requestIds }: SkippedFrame): boolean {
-    return requestIds.some((id) => {
-      const version = this.session.findVersion(id);
-      return version !== undefined && version === version.submission.versions.at(-1);
-    });
+    return versions;
   }
 
   /** Times requests out, and asks for reports on those that have expired by the local clock. */
-  checkExpiries(head: BlockStamp): void {
+  checkExpiries(head: BlockStamp, pool: ConnectionPool): void {
     const nowMs = Date.now();
     const expired = [];
+    let maxOverdueMs = 0;
     for (const submission of this.session.submissions) {
       const versions = submission.listFullVersions();
       const overdueMs = nowMs - (versions.at(-1)?.expiryMs ?? 0);
@@ -87,43 +67,26 @@ export class OutcomeTracker {
         submission.reportUnknown(`no evidence within outcomeTimeoutMs; ${this.endpoints.describeFailures()}`);
       } else if (overdueMs > 0) {
         expired.push(...versions);
+        maxOverdueMs = Math.max(maxOverdueMs, overdueMs);
       }
     }
     if (expired.length === 0 || nowMs < this.nextPollTimeMs) return;
     this.nextPollTimeMs = nowMs + RETRY_DELAY_MS;
-    for (const url of this.endpoints.urls.slice(0, 2 * this.endpoints.confirmationCount - 1)) {
-      if (!this.polledUrls.has(url)) void this.pollEndpoint(url, expired);
+    const { confirmationCount, settings } = this.endpoints;
+    const count = maxOverdueMs < NARROW_POLL_MS ? confirmationCount : 2 * confirmationCount - 1;
+    for (const connection of pool.openConnections(pool.listConnectedFirst(), count)) {
+      const unreported = expired.filter(({ expiryReporters }) => !expiryReporters.has(connection.url));
+      connection.watchVersions(unreported, settings.failoverTimeoutMs);
     }
   }
 
-  private async pollEndpoint(url: string, versions: Version[]): Promise<void> {
-    const deadlineMs = performance.now() + this.endpoints.settings.failoverTimeoutMs;
-    let connection;
-    this.polledUrls.add(url);
-    try {
-      connection = new Connection(url, this.endpoints.signal);
-      sendVersions(connection, "watch", versions);
-      while (performance.now() < deadlineMs) {
-        const frame = await connection.readFrame(deadlineMs - performance.now());
-        if (frame.type === "committed") await this.applyCommit(url, frame);
-        if (frame.type === "expired") frame.requestIds.forEach((id) => this.applyExpiry(url, id));
-      }
-    } catch {
-      // Every poll ends with a timeout at the latest. `checkExpiries` repeats it while a request is undecided.
-    } finally {
-      connection?.close();
-      this.polledUrls.delete(url);
-    }
-  }
-
-  private applyExpiry(url: string, requestId: Uint8Array): void {
-    const version = this.session.findVersion(requestId);
-    if (!version) return;
+  applyExpiry(url: string, version: Version): void {
     const { confirmationCount, verifier } = this.endpoints;
     const { submission } = version;
     version.expiryReporters.add(url);
     // A request of only cancels gets further versions until its deadline.
-    if (submission.payload.isCancelOnly && submission.hasPendingCancels(Number(verifier.head.timeMs))) return;
+    if (submission.cancels === submission.payload.actions && submission.hasPendingCancels(Number(verifier.head.timeMs)))
+      return;
     if (submission.listFullVersions().every(({ expiryReporters }) => expiryReporters.size >= confirmationCount)) {
       submission.reportFailure("it expired");
     }

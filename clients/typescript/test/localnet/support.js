@@ -13,7 +13,7 @@ export function readLocalnetFile(name) {
 
 export const { validators } = JSON.parse(readLocalnetFile("localnet.json"));
 export const endpoints = validators.map((validator) => validator.api_url);
-const genesis = parseGenesis(readLocalnetFile("genesis.json"));
+export const genesis = parseGenesis(readLocalnetFile("genesis.json"));
 
 /** By default an order outlasts the pauses of a loaded machine. */
 export function openClient(context, options) {
@@ -43,8 +43,11 @@ export async function readEvents(stream, count) {
   }
 }
 
-/** Returns the URL of a proxy of node 0. `changeFrame` returns the server frame to deliver, or null to drop it. */
-export async function startProxy(context, changeFrame) {
+/**
+ * Returns the URL of a proxy of node 0. `changeFrame` returns the server frame to deliver, or null to drop it.
+ * `acceptFrame` gets each client frame and a function that sends a server frame, and returns whether to forward it.
+ */
+export async function startProxy(context, changeFrame, acceptFrame = () => true) {
   function convertMessage(bytes) {
     const frame = changeFrame(decodeValue("ServerFrame", new Uint8Array(bytes)));
     return frame && encodeValue("ServerFrame", frame);
@@ -61,7 +64,11 @@ export async function startProxy(context, changeFrame) {
     const upstream = new WebSocket(`${endpoints[0]}/v1/ws`, downstream.protocol);
     downstream.pause();
     upstream.on("open", () => downstream.resume()).on("error", () => downstream.terminate());
-    downstream.on("message", (bytes) => upstream.send(bytes)).on("close", () => upstream.terminate());
+    const sendReply = (frame) => downstream.send(encodeValue("ServerFrame", frame));
+    downstream.on("close", () => upstream.terminate());
+    downstream.on("message", (bytes) => {
+      if (acceptFrame(decodeValue("ClientFrame", new Uint8Array(bytes)), sendReply)) upstream.send(bytes);
+    });
     upstream.on("message", (bytes) => {
       const message = convertMessage(bytes);
       if (message) downstream.send(message);

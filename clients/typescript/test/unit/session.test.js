@@ -6,6 +6,7 @@ import { Payload } from "../../dist/requests/payload.js";
 import { Session } from "../../dist/requests/session.js";
 import { Submission } from "../../dist/requests/submission.js";
 import { OutcomeTracker } from "../../dist/requests/tracker.js";
+import { listCheckableCancels, removeVoidCancels } from "../../dist/requests/void-cancels.js";
 import { genesis } from "../vectors.js";
 
 const ORDER = new Market(0, genesis.exchange.markets[0]).makeOrder("buy", "1", "1");
@@ -42,6 +43,31 @@ test("a request waits for the latest cancel that it does not repeat", () => {
   assert.deepEqual(
     versions.map(({ after }) => after),
     [0, 0, 2, 0, 4, 5, 6],
+  );
+});
+
+// A search of all pending cancels for each request would take 5 * 10^9 steps.
+test("a long backlog of cancels is signed without a quadratic search", () => {
+  const cancels = Array.from({ length: 100_000 }, (_, index) => [{ ...CANCEL, clientOrderId: BigInt(index) }]);
+  assert.equal(startSession(...cancels).versions.at(-1).after, cancels.length - 1);
+});
+
+test("a cancel is void only without an open order, and once the earlier orders have expired", () => {
+  const [schedule, otherCancel] = [
+    { type: "schedule_cancel_all", deadlineMs: 1n },
+    { ...CANCEL, clientOrderId: 2n },
+  ];
+  const { session } = startSession([schedule, otherCancel, ORDER], [schedule, CANCEL], [CANCEL], [ORDER]);
+  const submissions = [...session.submissions];
+  assert.deepEqual(listCheckableCancels(submissions, 3000), submissions.slice(0, 1));
+  removeVoidCancels(listCheckableCancels(submissions, 3001), { clientOrderIds: new Set([2n]) });
+  assert.deepEqual(
+    session.renewVersions(makeClock(3001)).map(({ actions, after }) => [actions, after]),
+    [
+      [[otherCancel], 0],
+      [[schedule], 1],
+      [[], 2],
+    ],
   );
 });
 
