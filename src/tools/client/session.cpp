@@ -69,11 +69,23 @@ bool is_revoked(const VersionedRequest& request) {
   return request.submission_index < request.session->revocation_index;
 }
 
-// False if at most cancels of orders remain of `earlier`, which find no order after `cancel_all`.
+// Whether `request` is unsent, and its cancels leave the same state after a cancel-all as before it.
+bool can_follow_cancel_all(const VersionedRequest& request) {
+  return !request.is_sent() && std::ranges::none_of(request.body.actions, [](const Action& action) {
+    return is_schedule(action) || std::holds_alternative<exchange::RevokeTradeKey>(action);
+  });
+}
+
+// Whether an action of `request` that is not a cancel can still execute.
+bool can_execute_other_actions(const VersionedRequest& request, ClientTime time) {
+  if (has_only_cancels(request) || time.verified_ms > request.body.expiry_ms) return false;
+  return request.is_sent() ? request.versions.front().kind == VersionKind::full : !request.is_abandoned;
+}
+
+// False if at most cancels remain of `earlier`, and those find no order after `cancel_all` or can follow it.
 bool can_change_state_after(const VersionedRequest& cancel_all, const VersionedRequest& earlier, ClientTime time) {
-  const bool can_execute_order = !has_only_cancels(earlier) && time.verified_ms <= earlier.body.expiry_ms &&
-                                 (earlier.is_sent() || !earlier.is_abandoned);
-  return can_execute_order || contains_schedule(earlier) || !repeats_all_cancels(cancel_all, earlier);
+  return can_execute_other_actions(earlier, time) || contains_schedule(earlier) ||
+         !(repeats_all_cancels(cancel_all, earlier) || can_follow_cancel_all(earlier));
 }
 
 bool has_sent_successor(const VersionedRequest& request) {
@@ -116,19 +128,22 @@ void AccountSessions::add_request(VersionedRequest& request, exchange::RequestBo
   request.number = sequence.number;
   request.versions.back().after = sequence.after;
   request.submission_index = ++submission_count_;
+  request.body = std::move(body);
+  keep_cancel_deadline(request, time);
+  const UnixTimeMs expiry_ms = request.body.expiry_ms;
   // A version executes after verified_ms, and at most one lifetime before its expiry. The session's record then lasts
   // for a lifetime, so every receipt up to the deadline shows that execution.
-  request.deadline_ms = std::max(body.expiry_ms, time.verified_ms + chain_.get_genesis().max_request_lifetime_ms);
-  request.earlier_expiry_ms = std::exchange(latest_expiry_ms_, std::max(latest_expiry_ms_, body.expiry_ms));
-  request.half_lifetime_ms = (body.expiry_ms - std::min(body.expiry_ms, time.now_ms)) / 2;
-  request.body = std::move(body);
+  request.deadline_ms = std::max(expiry_ms, time.verified_ms + chain_.get_genesis().max_request_lifetime_ms);
+  request.earlier_expiry_ms = std::exchange(latest_expiry_ms_, std::max(latest_expiry_ms_, expiry_ms));
+  request.half_lifetime_ms = (expiry_ms - std::min(expiry_ms, time.now_ms)) / 2;
   session.requests.push_back(request);
   if (!contains_cancel(request)) return;
   repeat_schedule(request);
-  session.cancels.push_back(request);
-  session.cancel_index = request.submission_index;
+  pass_waiting_cancels(request, time);
+  request.session->cancels.push_back(request);
+  request.session->cancel_index = request.submission_index;
   if (!contains_schedule(request)) return;
-  ++session.schedule_count;
+  ++request.session->schedule_count;
   latest_schedule_ = *std::ranges::find_if(request.body.actions | std::views::reverse, is_schedule);
 }
 
@@ -137,6 +152,37 @@ void AccountSessions::repeat_schedule(VersionedRequest& request) const {
       contains_schedule(request) || request.body.actions.size() >= exchange::kMaxActionsPerRequest)
     return;
   request.body.actions.push_back(latest_schedule_);
+  sign_version(request, VersionKind::full, 0, request.body.expiry_ms);
+}
+
+// Without a recent block, a request's expiry is its deadline. Its cancels are then sent alone, with a later expiry.
+void AccountSessions::keep_cancel_deadline(VersionedRequest& request, ClientTime time) const {
+  const UnixTimeMs max_lifetime_ms = chain_.get_genesis().max_request_lifetime_ms;
+  const UnixTimeMs expiry_ms = time.now_ms + (max_lifetime_ms / 2);
+  const bool is_block_old = time.verified_ms != 0 && time.verified_ms + max_lifetime_ms < expiry_ms;
+  if (!signs_substitutes_ || !is_block_old || request.body.expiry_ms >= expiry_ms || !contains_cancel(request) ||
+      has_only_cancels(request))
+    return;
+  request.is_abandoned = true;
+  request.body.expiry_ms = expiry_ms;
+}
+
+// A cancel-all would end the earlier cancels of its session that it does not repeat. If those wait for another session,
+// it therefore moves to a new one. The orders and payments that wait with them fail.
+void AccountSessions::pass_waiting_cancels(VersionedRequest& request, ClientTime time) {
+  if (!signs_substitutes_ || !is_cancel_all(request)) return;
+  const VersionedRequest* const predecessor = find_predecessor(request, time);
+  if (predecessor == nullptr || predecessor->is_sent() || !awaits_other_session(*predecessor, time)) return;
+  Session& session = *request.session;
+  auto unsent = session.requests | std::views::filter([&](const VersionedRequest& earlier) {
+                  return &earlier != &request && !earlier.is_sent();
+                });
+  if (!std::ranges::all_of(unsent, can_follow_cancel_all)) return;
+  for (VersionedRequest& earlier : unsent) earlier.is_abandoned |= !has_only_cancels(earlier);
+  session.requests.pop_back();
+  request.body.nonce = request.versions.back().request.id.get_prefix();
+  request.session = &sessions_.emplace_back(Session{request.body.signer, request.body.nonce});
+  request.session->requests.push_back(request);
   sign_version(request, VersionKind::full, 0, request.body.expiry_ms);
 }
 

@@ -113,7 +113,9 @@ class AccountSessions {
   [[nodiscard]] UnixTimeMs choose_expiry(const VersionedRequest& request, ClientTime time) const;
   [[nodiscard]] bool is_expiry_safe(const VersionedRequest& request, UnixTimeMs expiry_ms, ClientTime time) const;
   [[nodiscard]] SendStep prepare_version(VersionedRequest& request, VersionKind kind, ClientTime time, bool is_lost);
+  void keep_cancel_deadline(VersionedRequest& request, ClientTime time) const;
   void repeat_schedule(VersionedRequest& request) const;
+  void pass_waiting_cancels(VersionedRequest& request, ClientTime time);
   void sign_version(VersionedRequest& request, VersionKind kind, std::uint64_t after, UnixTimeMs expiry_ms) const;
 
   const Chain& chain_;

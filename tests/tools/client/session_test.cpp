@@ -188,6 +188,26 @@ TEST_F(SessionTest, OnlyACancelAllPassesTheCancelsOfAnotherKey) {
   EXPECT_EQ(prepare_send(submit_actions({PlaceOrder{}})), SendStep::wait);
 }
 
+TEST_F(SessionTest, RevocationPassesACancelThatWaitsForTheRevokedKey) {
+  send_actions({CancelOrder{{1}}}, kTradeKey);
+  TestRequest& trigger_cancel = submit_actions({exchange::CancelTriggerOrder{{7}}});
+  TestRequest& payment = submit_actions({exchange::Withdraw{1}});
+  TestRequest& revoking_request = send_actions({revocation, CancelAll{}});
+  TestRequest& order = submit_actions({PlaceOrder{}});
+  EXPECT_THAT(sessions.apply_receipt(revoking_request, VersionKind::full, 0, time.now_ms), IsEmpty());
+  EXPECT_EQ(prepare_send(trigger_cancel), SendStep::send);
+  EXPECT_EQ(prepare_send(payment), SendStep::stop);
+  EXPECT_EQ(prepare_send(order), SendStep::send);
+  EXPECT_EQ(order.versions.back().after, trigger_cancel.number);
+}
+
+TEST_F(SessionTest, WithoutARecentBlockTheCancelsOfARequoteAreSentAlone) {
+  time.now_ms += 2 * kMaxLifetimeMs;
+  const exchange::RequestBody body = decode_body(send_actions({CancelAll{}, PlaceOrder{}}).versions.back());
+  EXPECT_THAT(body.actions, ElementsAre(Action{CancelAll{}}, Action{exchange::Sequence{1, 0}}));
+  EXPECT_EQ(body.expiry_ms, time.now_ms + kMaxLifetimeMs / 2);
+}
+
 // A search of the backlog for each request would take 10^10 steps.
 TEST(SessionWithoutSubstitutesTest, SuccessorOfAResentCancelIsResentOnlyOnceItIsLost) {
   TestAccount account{.signs_substitutes = false};
