@@ -152,7 +152,7 @@ class Proxy:
 
     async def handle_query(self, request: web.Request) -> web.StreamResponse:
         async with self._session.get(self._upstream_url + request.path_qs) as response:
-            return web.json_response(await response.json(), status=response.status)
+            return web.Response(body=await response.read(), status=response.status, content_type=response.content_type)
 
     @asynccontextmanager
     async def serve_upstream(self, upstream_url: str) -> AsyncIterator[None]:

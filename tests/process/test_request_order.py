@@ -1,4 +1,4 @@
-"""Random requests through both clients, under faults, checked against the chain."""
+"""Random requests through the Python and the C++ client, under faults, checked against the chain."""
 
 import asyncio
 import json
@@ -7,12 +7,12 @@ import random
 import subprocess
 import time
 import urllib.request
-from collections import Counter
+from collections import Counter, defaultdict
 
 import pytest
 
 import furrow
-from client_drivers import CppDriver, PythonDriver
+from client_drivers import PythonDriver, start_driver
 from furrow import frames
 from furrow.actions import Sequence
 from localnet import Localnet, make_command, wait_until
@@ -25,6 +25,8 @@ BURST_COUNT = 30
 COMMAND_COUNT = 30
 FAULT_WEIGHTS = {"forward": 55, "refuse": 25, "skip": 5, "hold": 10, "reset": 5, "refuse_and_hold": 5}
 LOW_FAULT_WEIGHTS = {"forward": 65, "refuse": 15, "skip": 5, "hold": 8, "reset": 2, "refuse_and_hold": 5}
+# The weights, the longest delay of a held request, and the minimum share of the delivered requests that execute.
+FAULT_RATES = {"low_fault_rate": (LOW_FAULT_WEIGHTS, 1, 0.6), "high_fault_rate": (FAULT_WEIGHTS, 2, 0.4)}
 OWNER_INDEX, TRADE_KEY_INDEX, STOLEN_KEY_INDEX = range(3)
 
 
@@ -142,10 +144,12 @@ class Scenario:
     def __init__(self, driver, injector, generator, recipient):
         self.driver, self.injector, self.generator, self.recipient = driver, injector, generator, recipient
         self.reports, self.outcomes = [], []
+        self.reports_by_client = defaultdict(list)
 
     async def submit_actions(self, key_index, actions, can_export=False):
         # An exported request with an order has the shortest deadline, which is its expiry.
         self.reports.append(Report(actions, read_time_ms() + 3000))
+        self.reports_by_client[OWNER_INDEX if self.driver.ORDERS_ALL_KEYS else key_index].append(self.reports[-1])
         self.outcomes.append(await self.driver.submit_actions(key_index, actions, can_export))
         return self.outcomes[-1]
 
@@ -194,6 +198,8 @@ class Scenario:
         await self.submit_random_requests()
         await self.hide_commit_until_the_record_is_removed()
         await self.steal_and_revoke_key(thief, stolen_key)
+        if not self.driver.ORDERS_ALL_KEYS:
+            await asyncio.gather(*self.outcomes)
         await self.submit_actions(TRADE_KEY_INDEX, [furrow.CancelAll()])
         outcomes = await asyncio.gather(*self.outcomes)
         for report, (list_positions, has_executed) in zip(self.reports, outcomes, strict=True):
@@ -253,54 +259,38 @@ def is_exposed_to_a_fault(report, injector):
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("FURROW_SEED_COUNT", 2))))
 @pytest.mark.parametrize("interface", ["python", "cpp"])
-@pytest.mark.parametrize(
-    ("weights", "max_delay_s", "min_delivered_ratio"),
-    [(LOW_FAULT_WEIGHTS, 1, 0.6), (FAULT_WEIGHTS, 2, 0.4)],
-    ids=["low_fault_rate", "high_fault_rate"],
-)
+@pytest.mark.parametrize("fault_rate", FAULT_RATES)
 def test_requests_take_effect_in_order(
-    shared_localnet,
-    client,
-    key,
-    unused_keys,
-    tmp_path,
-    interface,
-    seed,
-    weights,
-    max_delay_s,
-    min_delivered_ratio,
+    shared_localnet, client, key, unused_keys, tmp_path, interface, seed, fault_rate
 ):
+    weights, max_delay_s, min_delivered_ratio = FAULT_RATES[fault_rate]
     injector, generator = FaultInjector(seed, client.chain_id, weights, max_delay_s), random.Random(seed)
     proxies = [UnreliableProxy(injector) for _ in range(4)]
     keys = [key, *(furrow.generate_key().as_trade_key(key.public_key) for _ in range(2))]
     additions = client.execute_actions(*(furrow.AddTradeKey(entry.public_key) for entry in keys[1:]))
     shared_localnet.wait_until_ready(additions.raise_for_rejection().height)
-    key_files = [tmp_path / f"{index}.key" for index in range(len(keys))]
-    for entry, key_file in zip(keys, key_files, strict=True):
-        entry.save_file(key_file)
 
     async def run_scenario(other):
-        driver, endpoints = PythonDriver(other, keys, generator), ",".join(proxy.url for proxy in proxies)
-        if interface == "cpp":
-            driver = await CppDriver(injector.requests, MAX_LIFETIME_MS // 2).start_process(
-                shared_localnet.genesis_file, endpoints, *key_files
-            )
+        endpoints, genesis_file = [proxy.url for proxy in proxies], shared_localnet.genesis_file
+        options = {"generator": generator, "requests": injector.requests, "lifetime_ms": MAX_LIFETIME_MS // 2}
+        driver = await start_driver(interface, other, keys, endpoints, genesis_file, tmp_path, **options)
         scenario = Scenario(driver, injector, generator, unused_keys[0].public_key)
         try:
             await scenario.run_phases(client, keys[STOLEN_KEY_INDEX])
         finally:
             await driver.close()
         await asyncio.gather(*injector.tasks, return_exceptions=True)
-        return scenario.reports
+        return scenario.reports, list(scenario.reports_by_client.values())
 
-    reports = run_with_proxies(shared_localnet, key, proxies, run_scenario)
-    check_chain(shared_localnet.validators[0], key, injector, [reports])
+    reports, report_lists = run_with_proxies(shared_localnet, key, proxies, run_scenario)
+    check_chain(shared_localnet.validators[0], key, injector, report_lists)
     account = client.fetch_account()
     assert (account.open_order_count, account.trade_keys) == (0, [keys[TRADE_KEY_INDEX].public_key])
     claim_counts = Counter(report.has_executed for report in reports)
     print(f"claims {claim_counts}, {len(injector.requests)} versions, faults {injector.fault_counts}")
     # Any later request may supersede a lost one, and the timing decides which versions are lost.
     delivered = [bool(report.has_executed) for report in reports if not is_exposed_to_a_fault(report, injector)]
+    print(f"{sum(delivered)} of {len(delivered)} delivered requests executed")
     assert sum(delivered) > min_delivered_ratio * len(delivered)
     assert claim_counts[True] > len(reports) / 4 and claim_counts[False] > 0
     assert injector.fault_counts.keys() == FAULT_WEIGHTS.keys()

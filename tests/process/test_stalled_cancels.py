@@ -1,4 +1,4 @@
-"""In both clients, cancels that cannot execute stay in order, and do not delay a CancelAll."""
+"""In each client, cancels that cannot execute stay in order, and delay a later request only if they matter."""
 
 import asyncio
 import time
@@ -6,7 +6,7 @@ import time
 import pytest
 
 import furrow
-from client_drivers import CppDriver, PythonDriver
+from client_drivers import INTERFACES, start_driver
 from furrow import frames
 from furrow.actions import Sequence
 from python_client_support import Proxy, run_with_proxies
@@ -31,21 +31,17 @@ class RecordingProxy(Proxy):
         await super().forward_client_frame(frame, upstream, socket)
 
 
-@pytest.fixture(params=["python", "cpp"])
+@pytest.fixture(params=INTERFACES)
 def run_with_driver(request, shared_localnet, tmp_path):
     """The scenario gets a driver for `keys`, and the list of the versions that it has sent."""
 
     def run_with_keys(keys, scenario):
         requests = []
         proxies = [RecordingProxy(requests) for _ in range(4)]
-        key_files = [tmp_path / f"{index}.key" for index in range(len(keys))]
-        for key, key_file in zip(keys, key_files, strict=True):
-            key.save_file(key_file)
 
         async def run_scenario(client):
-            driver, endpoints = PythonDriver(client, keys, None), ",".join(proxy.url for proxy in proxies)
-            if request.param == "cpp":
-                driver = await CppDriver({}, 4000).start_process(shared_localnet.genesis_file, endpoints, *key_files)
+            endpoints = [proxy.url for proxy in proxies]
+            driver = await start_driver(request.param, client, keys, endpoints, shared_localnet.genesis_file, tmp_path)
             try:
                 await scenario(driver, requests)
             finally:
@@ -111,6 +107,20 @@ def test_refused_order_with_the_id_of_an_open_one_keeps_the_next_cancel(client, 
     assert list_open_order_ids(client, key) in ([2], [2, 3])
 
 
+# The C++ client's only user with substitutes is the command line, which sends each request in a session of its own.
+@pytest.mark.parametrize("run_with_driver", ["python", "typescript"], indirect=True)
+def test_single_cancel_does_not_wait_for_cancels_without_an_order(client, shared_localnet, run_with_driver):
+    async def run_scenario(driver, _requests):
+        for order_id in range(100, 300):
+            await driver.submit_actions(0, [furrow.CancelOrder(order_id), make_bid(order_id + 1, 1)], False)
+        # Only one of these cancels has an order, so the request is not free.
+        await driver.submit_actions(0, list(map(furrow.CancelOrder, [2, *range(400, 420)])), False)
+        await execute_actions(driver, 0, furrow.CancelOrder(1))
+
+    run_with_driver([key := create_exhausted_account(client, shared_localnet)], run_scenario)
+    assert {1, 2}.isdisjoint(list_open_order_ids(client, key))
+
+
 @pytest.fixture
 def trade_key(client, shared_localnet, key):
     trade_key = furrow.generate_key().as_trade_key(key.public_key)
@@ -145,3 +155,33 @@ def test_thief_does_not_delay_a_revocation_with_a_cancel_all(client, key, trade_
     run_with_driver([key, trade_key], run_scenario)
     assert list_open_order_ids(client, key) == []
     assert client.fetch_account().trade_keys == [] and client.fetch_account().cancel_all_deadline_ms
+
+
+def test_cancel_all_passes_a_cancel_that_waits_for_a_revoked_key(
+    client, shared_localnet, key, trade_key, run_with_driver
+):
+    async def run_scenario(driver, _requests):
+        await driver.submit_actions(1, [furrow.CancelOrder(1)], False)
+        for action in (furrow.CancelOrder(2), furrow.CancelTriggerOrder(3), furrow.Withdraw(1)):
+            await driver.submit_actions(0, [action], False)
+        await execute_actions(driver, 0, furrow.CancelAll())
+
+    client.execute_actions(make_bid(1), key=trade_key).raise_for_rejection()
+    shared_localnet.wait_until_ready(client.execute_actions(furrow.RevokeTradeKey(trade_key.public_key)).height)
+    run_with_driver([key, trade_key], run_scenario)
+    assert list_open_order_ids(client, key) == []
+
+
+def test_thief_does_not_delay_a_revocation_through_the_cancel_of_a_stop_loss(client, key, trade_key, run_with_driver):
+    async def run_scenario(driver, requests):
+        await execute_actions(driver, 1, make_bid(1))
+        actions, expiry_ms = [make_bid(2), Sequence(2**64 - 1, 0)], time.time_ns() // 10**6 + 20_000
+        request = furrow.sign_request(trade_key, client.chain_id, actions, expiry_ms, requests[0].nonce)
+        await asyncio.wrap_future(client.submit_request(request))
+        await driver.submit_actions(1, [furrow.CancelOrder(1)], False)
+        trigger_cancel = await driver.submit_actions(0, [furrow.CancelTriggerOrder(7)], False)
+        await execute_actions(driver, 0, furrow.RevokeTradeKey(trade_key.public_key), furrow.CancelAll())
+        assert (await asyncio.wait_for(trigger_cancel, RESULT_TIMEOUT_S))[1]
+
+    run_with_driver([key, trade_key], run_scenario)
+    assert list_open_order_ids(client, key) == [] and client.fetch_account().trade_keys == []
