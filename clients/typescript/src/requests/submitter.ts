@@ -76,9 +76,8 @@ export class Submitter {
       this.unsigned.push(
         new Submission(payload, nowMs, expiryMs, nowMs + verifier.genesis.maxRequestLifetimeMs, onOutcome),
       );
-      if (this.unsigned.length === 1) queueMicrotask(() => this.sendUnsigned());
+      if (this.unsigned.length === 1) queueMicrotask(() => this.startSending());
       this.timer ??= setTimeout(() => this.checkTimeouts(), CHECK_INTERVAL_MS);
-      if (this.unsigned.length === 1) this.sender.requireTarget();
     });
   }
 
@@ -89,6 +88,12 @@ export class Submitter {
       (submission) => submission.payload.schedule,
     );
     return isUndecided ? new Payload([...payload.actions, this.latestSchedule]) : payload;
+  }
+
+  private startSending(): void {
+    if (this.undecidedCount === 0) return; // The client is closed.
+    this.sender.requireTarget();
+    this.sendUnsigned();
   }
 
   private sendUnsigned(): void {
