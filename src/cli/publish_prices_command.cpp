@@ -6,6 +6,7 @@
 #include "cli/account_options.h"
 #include "cli/request_display.h"
 #include "client/decimal.h"
+#include "client/market_lookup.h"
 #include "common/clock.h"
 
 namespace furrow::cli {
@@ -14,6 +15,8 @@ namespace {
 constexpr std::size_t kMaxLineBytes = kMebibyte;
 // An input that never pauses is published after this long.
 constexpr std::chrono::milliseconds kMaxMergeDuration{100};
+// Unknown symbols cause a download of the epochs at most this often.
+constexpr std::chrono::seconds kMarketRefreshInterval{2};
 // With kMaxActionsPerRequest, this keeps a request within kMaxRequestBytes.
 constexpr std::size_t kMaxPricesPerRequest = 1'500;
 // September 2001. A lower value is a time in seconds.
@@ -34,14 +37,12 @@ struct PublishArguments {
   std::vector<std::string> prices;
 };
 
-Result<void> add_price(const load::Cluster& cluster, std::string_view symbol, std::string_view text, UnixTimeMs time_ms,
-                       Prices& prices) {
-  const auto market = cluster.find_market(symbol);
-  if (!market) return market.error();
-  const auto ticks = client::parse_decimal(text, cluster.get_config().markets[market->value].price_decimals,
-                                           exchange::kMaxPrice.value);
-  if (!ticks) return make_error("price of {}: {}", symbol, ticks.error().message);
-  prices[*market] = {time_ms, {static_cast<std::uint32_t>(*ticks)}};
+Result<void> add_price(const load::Cluster& cluster, exchange::MarketId market, std::string_view text,
+                       UnixTimeMs time_ms, Prices& prices) {
+  const exchange::MarketConfig& config = cluster.get_config().markets[market.value];
+  const auto ticks = client::parse_decimal(text, config.price_decimals, exchange::kMaxPrice.value);
+  if (!ticks) return make_error("price of {}: {}", config.symbol, ticks.error().message);
+  prices[market] = {time_ms, {static_cast<std::uint32_t>(*ticks)}};
   return {};
 }
 
@@ -62,7 +63,8 @@ bool wait_for_input(std::chrono::milliseconds timeout) {
   return TEMP_FAILURE_RETRY(::poll(&descriptor, 1, static_cast<int>(timeout.count()))) != 0;
 }
 
-// Reads lines such as kExampleLine from standard input. It reports each invalid line and skips it.
+// Reads lines such as kExampleLine from standard input. It reports each invalid line and skips it. An unknown
+// symbol skips only its own price, because a feed can include a market before its listing.
 class PriceReader {
  public:
   explicit PriceReader(const load::Cluster& cluster) : cluster_{cluster} {}
@@ -103,14 +105,23 @@ class PriceReader {
   void finish_line() {
     ++line_number_;
     const Result<Prices> prices = parse_line(std::exchange(line_, {}));
-    if (!prices) {
-      print_diagnostic(fmt::format("line {}: {}", line_number_, prices.error().message));
-      status_ = make_error("some lines were invalid");
-      return;
-    }
+    if (!prices) return report_error(prices.error());
     for (const auto& [market, price] : *prices) {
       if (price.time_ms >= prices_[market].time_ms) prices_[market] = price;
     }
+  }
+
+  void report_error(const Error& error) {
+    print_diagnostic(fmt::format("line {}: {}", line_number_, error.message));
+    status_ = make_error("some lines were invalid");
+  }
+
+  [[nodiscard]] Result<exchange::MarketId> find_market(std::string_view symbol) {
+    auto market = client::find_market(cluster_.get_config(), symbol);
+    if (market || read_time_since_boot() < next_refresh_time_) return market;
+    market = cluster_.find_market(symbol);
+    next_refresh_time_ = read_time_since_boot() + kMarketRefreshInterval;
+    return market;
   }
 
   // A time in the future would make the chain ignore the following lines.
@@ -124,7 +135,7 @@ class PriceReader {
                       json::format_compact(*value), max_time_ms);
   }
 
-  [[nodiscard]] Result<Prices> parse_line(std::string_view line) const {
+  [[nodiscard]] Result<Prices> parse_line(std::string_view line) {
     if (line.size() >= kMaxLineBytes) return make_error("expected fewer than {} bytes", kMaxLineBytes);
     if (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
     Prices prices;
@@ -135,9 +146,13 @@ class PriceReader {
     }
     const Result<UnixTimeMs> time_ms = parse_time(document->get_object());
     if (!time_ms) return time_ms.error();
-    for (const auto& member : document->get_object()) {
+    for (bool has_unknown_symbol = false; const auto& member : document->get_object()) {
       if (member.key() == "time_ms") continue;
-      FURROW_RETURN_IF_ERROR(add_price(cluster_, member.key(), format_price_text(member.value()), *time_ms, prices));
+      if (const auto market = find_market(member.key())) {
+        FURROW_RETURN_IF_ERROR(add_price(cluster_, *market, format_price_text(member.value()), *time_ms, prices));
+      } else if (!std::exchange(has_unknown_symbol, true)) {
+        report_error(market.error());
+      }
     }
     return prices;
   }
@@ -146,6 +161,7 @@ class PriceReader {
   std::string buffer_ = std::string(kMaxLineBytes, '\0');
   std::string line_;
   std::uint64_t line_number_ = 0;
+  Duration next_refresh_time_{};
   Prices prices_;
   bool has_ended_ = false;
   Result<void> status_;
@@ -159,8 +175,8 @@ Prices parse_arguments(const load::Cluster& cluster, const std::vector<std::stri
     if (index == std::string_view::npos) {
       fail_command(ExitCode::usage_error, make_error("expected SYMBOL=PRICE, got \"{}\"", argument));
     }
-    unwrap_or_fail(add_price(cluster, argument.substr(0, index), argument.substr(index + 1), time_ms, prices),
-                   ExitCode::usage_error);
+    const auto market = unwrap_or_fail(cluster.find_market(argument.substr(0, index)), ExitCode::usage_error);
+    unwrap_or_fail(add_price(cluster, market, argument.substr(index + 1), time_ms, prices), ExitCode::usage_error);
   }
   return prices;
 }

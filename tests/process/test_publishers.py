@@ -9,8 +9,10 @@ import threading
 import time
 
 import pytest
+from aiohttp import web
 
 import furrow
+from governance import Operators
 from localnet import TIMEOUT_S, make_command
 from python_client_support import EXAMPLE_ENVIRONMENT, Proxy, decode_request, make_example_command
 
@@ -27,6 +29,12 @@ class PriceRecordingProxy(Proxy):
     def __init__(self):
         super().__init__()
         self.reports = set()
+        self.query_count = 0
+
+    async def handle_query(self, request):
+        self.query_count += 1
+        async with self._session.get(self._upstream_url + request.path_qs) as response:
+            return web.Response(body=await response.read(), status=response.status, content_type=response.content_type)
 
     async def forward_client_frame(self, frame, upstream, socket):
         for request in getattr(frame, "requests", []):
@@ -51,7 +59,7 @@ def start_publisher(request, shared_localnet, start_proxy):
             command[2] = url
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
         processes.append(subprocess.Popen(command, env=EXAMPLE_ENVIRONMENT, text=True, bufsize=1, **pipes))
-        processes[-1].reports = proxy.reports
+        processes[-1].reports, processes[-1].proxy = proxy.reports, proxy
         return processes[-1]
 
     yield start_process
@@ -114,3 +122,22 @@ def test_last_line_of_one_millisecond_sets_the_price(start_publisher, shared_loc
         shared_localnet.wait_until_ready(max(node.get_committed_height() for node in shared_localnet.validators))
         market = shared_localnet.validators[0].fetch_json("/v1/markets/4")
         assert (market["oracle_price"], market["is_stale"]) == (100 * last_price, False)
+
+
+def test_unlisted_symbols_skip_only_their_prices_and_cause_few_queries(start_publisher):
+    publisher, time_ms = start_publisher(), read_time_ms()
+    lines = [format_price_line({f"UNLISTED{index}-PERP": 5, "M7-PERP": 1000}, time_ms) for index in range(500)]
+    assert "UNLISTED499-PERP" in finish_input(publisher, "".join(lines), 1)
+    assert publisher.reports == {(time_ms, 7, 100_000)}
+    assert publisher.proxy.query_count < len(lines) // 5
+
+
+def test_publisher_that_starts_after_a_listing_publishes_the_new_market(start_publisher, shared_localnet):
+    index = len(shared_localnet.validators[0].fetch_json("/v1/markets")["markets"])
+    Operators(shared_localnet).apply_change(
+        {"add_markets": [{"symbol": f"NEW{index}-PERP", "max_open_interest": 10**8}]}
+    )
+    shared_localnet.wait_until_ready(max(node.get_committed_height() for node in shared_localnet.validators) + 5)
+    publisher, time_ms = start_publisher(), read_time_ms()
+    finish_input(publisher, format_price_line({f"NEW{index}-PERP": 50}, time_ms))
+    assert publisher.reports == {(time_ms, index, 5_000)}

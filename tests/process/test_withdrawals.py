@@ -10,7 +10,8 @@ from contextlib import closing
 import furrow
 from furrow import frames
 from localnet import ExitCode, wait_until
-from python_client_support import EXAMPLE_ENVIRONMENT, Proxy, list_endpoints, make_example_command
+from python_client_support import EXAMPLE_ENVIRONMENT, Proxy, create_funded_keys, list_endpoints, make_example_command
+from test_python_pruning import SETTINGS, is_pruned, restart_validators
 
 
 def read_withdrawals(stream, last_id):
@@ -89,3 +90,30 @@ def test_bridge_pays_each_withdrawal_once_across_kills_and_a_lost_cursor(shared_
                     wait_until(lambda: read_balances() == expected_balances, "each withdrawal is paid once")
             finally:
                 bridge.kill()
+
+
+def test_bridge_without_its_cursor_resumes_after_a_pruned_payment(start_localnet, tmp_path):
+    localnet = start_localnet(*(f"--set={setting}" for setting in SETTINGS))
+    (key,) = create_funded_keys(localnet, 1)
+    command = make_example_command("bridge.py", localnet, tmp_path / "cursor.json", str(tmp_path / "payments.db"))
+
+    def withdraw_and_pay(withdrawal_id):
+        with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key) as client:
+            height = client.execute_actions(furrow.Withdraw(1)).raise_for_rejection().height
+        with subprocess.Popen(command, env=EXAMPLE_ENVIRONMENT, stdout=subprocess.PIPE) as bridge:
+            try:
+                assert bridge.stdout.readline().startswith(b"paid withdrawal %d:" % withdrawal_id)
+            finally:
+                bridge.kill()
+        return height
+
+    height = withdraw_and_pay(1)
+    for validator in localnet.validators:
+        validator.command.append("--set=storage.retention_age_s=1")
+    restart_validators(localnet)
+    wait_until(lambda: all(is_pruned(node, height) for node in localnet.validators), f"height {height} is pruned")
+    for validator in localnet.validators:
+        validator.command.pop()
+    restart_validators(localnet)
+    (tmp_path / "cursor.json").unlink(missing_ok=True)
+    withdraw_and_pay(2)

@@ -2,7 +2,8 @@
 
 A payment and the bridge's record of it are in two systems, so a crash can separate them. The payment therefore carries
 a reference that the paying system accepts only once, and the cursor is saved afterwards. A restart repeats at most the
-payments since the last saved cursor, and those repetitions have no effect. So does the loss of the cursor file.
+payments since the last saved cursor, and those repetitions have no effect. Without the cursor file, the bridge resumes
+after the highest id that the paying system has, so it needs no block that the nodes may have pruned.
 """
 
 import argparse
@@ -42,17 +43,22 @@ class PaymentSystem:
             )
         return True
 
+    def find_last_number(self, prefix: str) -> int:
+        """Returns the highest number that follows `prefix` in a paid reference, or 0."""
+        rows = self.database.execute("SELECT reference FROM payments WHERE instr(reference, ?) = 1", [prefix])
+        return max((int(reference.removeprefix(prefix)) for (reference,) in rows), default=0)
 
-def load_cursor(cursor_file: Path, chain_id: bytes) -> furrow.Cursor:
+
+def load_cursor(cursor_file: Path, chain_id: bytes) -> furrow.Cursor | None:
     if not cursor_file.exists():
-        return furrow.Cursor()
+        return None
     try:
         fields = json.loads(cursor_file.read_text())
         if fields.pop("chain_id") != chain_id.hex():
             raise ValueError("it belongs to another chain")
         return furrow.Cursor(**fields)
     except (ValueError, KeyError, TypeError, AttributeError) as error:
-        raise SystemExit(f"cannot read {cursor_file}: {error}; delete it to start at the first withdrawal") from None
+        raise SystemExit(f"cannot read {cursor_file}: {error}; delete it to resume after the last payment") from None
 
 
 def save_cursor(cursor_file: Path, chain_id: bytes, cursor: furrow.Cursor) -> None:
@@ -66,13 +72,15 @@ def save_cursor(cursor_file: Path, chain_id: bytes, cursor: furrow.Cursor) -> No
 
 def pay_withdrawals(client: furrow.BlockingClient, payments: PaymentSystem, cursor_file: Path) -> None:
     save_time = time.monotonic()
+    prefix = f"{client.chain_id.hex()}/"
+    # Withdrawals are paid in the order of their ids.
+    cursor = load_cursor(cursor_file, client.chain_id) or furrow.Cursor(last_sequence=payments.find_last_number(prefix))
     # The stream verifies each withdrawal's proof, and that no withdrawal_id is missing.
-    for update in client.stream_withdrawals(load_cursor(cursor_file, client.chain_id)):
+    for update in client.stream_withdrawals(cursor):
         assert isinstance(update, furrow.CommittedEvents)
         for withdrawal in update.events:
             assert isinstance(withdrawal, furrow.WithdrawalRecorded)
-            reference = f"{client.chain_id.hex()}/{withdrawal.withdrawal_id}"
-            if payments.pay_once(reference, withdrawal.destination, withdrawal.amount):
+            if payments.pay_once(f"{prefix}{withdrawal.withdrawal_id}", withdrawal.destination, withdrawal.amount):
                 amount, destination = client.collateral.to_decimal(withdrawal.amount), withdrawal.destination.hex()
                 print(f"paid withdrawal {withdrawal.withdrawal_id}: {amount:f} to {destination}", flush=True)
         if update.events or time.monotonic() - save_time >= IDLE_SAVE_INTERVAL_S:

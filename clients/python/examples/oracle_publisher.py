@@ -7,6 +7,7 @@ import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import Future, wait
+from contextlib import suppress
 from decimal import Decimal
 from itertools import groupby
 from operator import itemgetter
@@ -16,6 +17,8 @@ import furrow
 MAX_LINE_BYTES = 1 << 20
 MIN_TIME_MS = 10**12  # September 2001. A lower value is a time in seconds.
 MAX_PRICES_PER_REQUEST = 256
+# Unknown symbols cause a query of the markets at most this often.
+MARKET_REFRESH_INTERVAL_S = 2.0
 
 
 def read_line_batches() -> Iterator[list[bytes]]:
@@ -35,13 +38,25 @@ class Publisher:
         self.client = client
         self.futures: set[Future[furrow.Result]] = set()
         self.has_failure = False
+        self.next_refresh_time = time.monotonic()
 
     def report_failure(self, message: str) -> None:
         self.has_failure = True
         print(message, file=sys.stderr)
 
+    def find_market(self, symbol: str) -> furrow.Market | None:
+        """The client learns of a listing only from a verified answer."""
+        with suppress(furrow.InvalidInputError):
+            return self.client.get_market(symbol)
+        if time.monotonic() < self.next_refresh_time:
+            return None
+        with suppress(furrow.UnavailableError):
+            self.client.fetch_markets()
+        self.next_refresh_time = time.monotonic() + MARKET_REFRESH_INTERVAL_S
+        return self.find_market(symbol)
+
     def parse_line(self, line: bytes) -> list[tuple[int, furrow.OraclePrice]]:
-        """Returns each price with its time."""
+        """Returns each price with its time. A feed can include a market before its listing, which skips only that."""
         try:
             quotes = json.loads(line, parse_float=Decimal)
             if not isinstance(quotes, dict):
@@ -53,7 +68,10 @@ class Publisher:
                 raise ValueError(
                     f"time_ms is {time_ms}; expected a Unix time in whole milliseconds, at most {max_time_ms}"
                 )
-            return [(time_ms, self.client.get_market(name).make_oracle_price(price)) for name, price in quotes.items()]
+            markets = {symbol: self.find_market(symbol) for symbol in quotes}
+            if unknown_symbols := [symbol for symbol, market in markets.items() if market is None]:
+                self.report_failure(f"skipped the prices of the unknown markets {unknown_symbols[:8]}")
+            return [(time_ms, market.make_oracle_price(quotes[symbol])) for symbol, market in markets.items() if market]
         except ValueError as error:
             self.report_failure(f"skipped the line {line[:100]!r}: {error}")
             return []
@@ -83,7 +101,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("endpoints", help="API URLs, separated by commas")
     parser.add_argument("genesis_file")
-    parser.add_argument("key_file", help="one of the genesis oracle keys")
+    parser.add_argument("key_file", help="one of the oracle keys")
     arguments = parser.parse_args()
     key = furrow.load_key(arguments.key_file)
     with furrow.BlockingClient(arguments.endpoints, arguments.genesis_file, key) as client:
