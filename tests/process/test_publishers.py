@@ -132,11 +132,14 @@ def test_unlisted_symbols_skip_only_their_prices_and_cause_few_queries(start_pub
     assert publisher.proxy.query_count < len(lines) // 5
 
 
-def test_publisher_that_starts_after_a_listing_publishes_the_new_market(start_publisher, shared_localnet):
+@pytest.fixture(scope="module")
+def operators(shared_localnet):
+    return Operators(shared_localnet)
+
+
+def test_publisher_that_starts_after_a_listing_publishes_the_new_market(start_publisher, shared_localnet, operators):
     index = len(shared_localnet.validators[0].fetch_json("/v1/markets")["markets"])
-    Operators(shared_localnet).apply_change(
-        {"add_markets": [{"symbol": f"NEW{index}-PERP", "max_open_interest": 10**8}]}
-    )
+    operators.apply_change({"add_markets": [{"symbol": f"NEW{index}-PERP", "max_open_interest": 10**8}]})
     shared_localnet.wait_until_ready(max(node.get_committed_height() for node in shared_localnet.validators) + 5)
     publisher, time_ms = start_publisher(), read_time_ms()
     finish_input(publisher, format_price_line({f"NEW{index}-PERP": 50}, time_ms))
