@@ -30,7 +30,7 @@ void add_cluster_options(CLI::App& command, load::ClusterOptions& options) {
   add_endpoint_options(command, options);
   command.add_option("--genesis", options.genesis_file, "The genesis file that results are verified against");
   command.add_option("--trusted-epoch", options.trusted_epoch_id,
-                     "The id of a recent epoch, so that keys retired before it cannot forge results");
+                     "The history_id of a recent epoch, so that keys retired before it cannot forge results");
   command.add_option("--bridge-key", options.bridge_key_file, "The key file that signs deposits");
 }
 

@@ -204,8 +204,8 @@ void print_epochs(const GovernanceArguments& arguments) {
     unwrap_or_fail(config::write_epochs_file(arguments.output_file, *epochs), ExitCode::failure);
   const Chain& chain = epochs->get_latest_chain();
   const Epoch& epoch = chain.get_epoch();
-  fmt::print("epoch: {}\nepoch_id: {}\nroot_height: {}\nrules_version: {}\n", epoch.number, epoch.id, epoch.root_height,
-             epoch.rules_version);
+  fmt::print("epoch: {}\nepoch_id: {}\nhistory_id: {}\nroot_height: {}\nrules_version: {}\n", epoch.number, epoch.id,
+             epochs->get_history_id(), epoch.root_height, epoch.rules_version);
   if (const auto count = fetch_signal_count(cluster); count && *count > 0)
     fmt::print("signal_count: {} (one endpoint's unverified count)\n", *count);
   for (PeerIndex index = 0; chain.is_validator(index); ++index) {

@@ -21,6 +21,7 @@ enum class Domain : std::uint8_t {
   batch_relay = 26,
   hand_over = 27,
   change = 28,
+  epoch_history = 29,
 };
 
 [[nodiscard]] inline Hash hash_in_domain(Domain domain, ByteView encoded) {

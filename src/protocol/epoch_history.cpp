@@ -6,7 +6,8 @@
 
 namespace furrow {
 
-EpochHistory::EpochHistory(const Chain& genesis_chain) : chains_{std::make_shared<const Chain>(genesis_chain)} {}
+EpochHistory::EpochHistory(const Chain& genesis_chain)
+    : chains_{std::make_shared<const Chain>(genesis_chain)}, history_id_{genesis_chain.get_id()} {}
 
 std::vector<EpochProof> EpochHistory::list_proofs(EpochNumber first_number, std::size_t target_bytes) const {
   std::vector<EpochProof> proofs;
@@ -28,8 +29,23 @@ std::optional<PeerIndex> EpochHistory::find_validator(const PublicKey& public_ke
   return std::nullopt;
 }
 
-bool EpochHistory::contains_epoch(const Hash& epoch_id) const {
-  return std::ranges::any_of(chains_, [&](const auto& chain) { return chain->get_epoch().id == epoch_id; });
+Height EpochHistory::get_last_rotation_height() const {
+  for (EpochNumber number = get_latest_number(); number > 0; --number) {
+    if (!std::ranges::equal(get_chain(number).get_genesis().validators, get_chain(number - 1).get_genesis().validators,
+                            {}, &GenesisValidator::public_key, &GenesisValidator::public_key))
+      return get_chain(number).get_epoch().root_height;
+  }
+  return {};
+}
+
+bool EpochHistory::has_retired_signer(const QuorumCertificate& certificate) const {
+  const Chain& chain = find_chain(certificate.get_committed_height());
+  if (&chain == &get_latest_chain()) return false;
+  const auto& validators = chain.get_genesis().validators;
+  const auto& latest_validators = get_latest_chain().get_genesis().validators;
+  return std::ranges::any_of(certificate.signatures, [&](const auto& entry) {
+    return validators.at(entry.signer).public_key != latest_validators.at(entry.signer).public_key;
+  });
 }
 
 Result<void> EpochHistory::verify_commit_certificate(const crypto::Verifier& verifier,
@@ -47,7 +63,7 @@ Result<void> EpochHistory::add_certified_proof(EpochProof proof) {
   const Chain& chain = get_latest_chain();
   const BlockContent& block = *proof.block;
   const std::optional<ExecutionHeader>& header = proof.certificate.data.committed_header;
-  if (!block.epoch_end || !header || header->block_id != proof.block.get_digest() ||
+  if (!block.epoch_end || !header || header->block_id != proof.block.get_digest() || header->height != block.height ||
       block.height <= chain.get_epoch().root_height) {
     return make_error("the proof that ends epoch {} commits no closing block of that epoch", get_latest_number());
   }
@@ -61,6 +77,7 @@ Result<void> EpochHistory::add_certified_proof(EpochProof proof) {
   epoch.first_term = chain.get_term(block.height + 2) + 1;
   epoch.demotions = block.epoch_end->demotions;
   chains_.push_back(std::make_shared<const Chain>(chain, changed->get_genesis(), std::move(epoch)));
+  history_id_ = extend_history_id(history_id_, proof);
   proofs_.push_back(std::make_shared<const EpochProof>(std::move(proof)));
   return {};
 }

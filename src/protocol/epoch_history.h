@@ -22,7 +22,13 @@ class EpochHistory {
   [[nodiscard]] const Chain& find_chain(Height height) const;
   // The index of `public_key` in the last epoch in which it is a validator's.
   [[nodiscard]] std::optional<PeerIndex> find_validator(const PublicKey& public_key) const;
-  [[nodiscard]] bool contains_epoch(const Hash& epoch_id) const;
+  // Hashes the ids of all epochs. It thus determines the latest epoch's keys, which that epoch's id does not.
+  [[nodiscard]] const Hash& get_history_id() const { return history_id_; }
+  // The height above which every epoch has the latest epoch's validator keys.
+  [[nodiscard]] Height get_last_rotation_height() const;
+  // Whether a signer of `certificate`, which is valid, has another key in the latest epoch. A retired key can sign
+  // anything, so only a hash chain to a later header proves such a certificate's header.
+  [[nodiscard]] bool has_retired_signer(const QuorumCertificate& certificate) const;
 
   // Verifies `certificate` against the epoch of the height that it commits.
   [[nodiscard]] Result<void> verify_commit_certificate(const crypto::Verifier& verifier,
@@ -36,6 +42,11 @@ class EpochHistory {
  private:
   std::vector<std::shared_ptr<const Chain>> chains_;
   std::vector<std::shared_ptr<const EpochProof>> proofs_;
+  Hash history_id_;
 };
+
+[[nodiscard]] inline Hash extend_history_id(const Hash& history_id, const EpochProof& proof) {
+  return hash_values(Domain::epoch_history, history_id, proof.block.get_digest());
+}
 
 }  // namespace furrow

@@ -29,8 +29,9 @@ struct EpochPage {
   EpochNumber from = 0;  // The epoch that the first proof ends.
   std::vector<EpochProof> proofs;
   std::vector<Bytes> encoded_blocks;  // Of `proofs`, for clients that have no encoder of blocks.
+  Hash history_id;                    // Of the latest epoch, and not proven either.
   FURROW_RECORD(EpochPage, epoch, epoch_id, root_height, next_sequence, rules_version, signal_count, validators, from,
-                proofs, encoded_blocks)
+                proofs, encoded_blocks, history_id)
 };
 
 }  // namespace furrow

@@ -43,7 +43,7 @@ export interface ClientOptions extends Partial<Settings> {
   key?: Key;
   /** The account's public key, if `key` is one of its trade keys, is its parent's or is absent. */
   owner?: Uint8Array;
-  /** In hexadecimal. Keys that were retired before this epoch then cannot forge a chain. */
+  /** An epoch's history id, in hexadecimal. Keys that were retired before this epoch then cannot forge a chain. */
   trustedEpochId?: string;
 }
 
@@ -78,7 +78,11 @@ export class Client {
   private marketList: { epoch?: Epoch; markets: readonly Market[] } = { markets: [] };
   private readonly submitter: Submitter | undefined;
 
-  constructor(private readonly options: ClientOptions) {
+  /** `parent` is for `openSubaccount`. The two then share their verified height and epochs. */
+  constructor(
+    private readonly options: ClientOptions,
+    parent?: Client,
+  ) {
     const { endpoints, genesis, key, owner, trustedEpochId, ...settings } = options;
     if (!(genesis as Partial<Genesis> | undefined)?.chainId)
       throw new InvalidInputError("genesis must be a result of parseGenesis");
@@ -88,12 +92,17 @@ export class Client {
         `trustedEpochId must have 64 hexadecimal digits, got ${describeValue(trustedEpochId)}`,
       );
     }
-    const verifier = new ProofVerifier(genesis, trustedEpochId === undefined ? undefined : hexToBytes(trustedEpochId));
+    const verifier =
+      parent?.endpoints.verifier ??
+      new ProofVerifier(genesis, trustedEpochId === undefined ? undefined : hexToBytes(trustedEpochId));
     this.collateral = new Scale("amount", genesis.exchange.collateralDecimals, MAX_AMOUNT);
     this.owner = owner === undefined ? key?.publicKey : checkOwner(owner);
     this.endpoints = new Endpoints(endpoints, verifier, resolveSettings(genesis, settings), this.controller.signal);
-    const downloader = new EpochDownloader(verifier.epochs, this.endpoints.settings, this.controller.signal);
-    verifier.downloadEpochs = (url) => downloader.downloadEpochs(url);
+    if (!parent) {
+      const downloader = new EpochDownloader(this.endpoints);
+      verifier.downloadEpochs = (url) => downloader.downloadEpochs(url);
+      verifier.downloadHeaders = (url, height) => downloader.downloadHeaders(url, height);
+    }
     this.submitter = key && new Submitter(this.endpoints, key, owner ?? null);
   }
 
@@ -177,7 +186,7 @@ export class Client {
   /** Returns a client for a subaccount of `owner`, with the same options. It closes with this one, or by itself. */
   openSubaccount(index: number): Client {
     this.controller.signal.throwIfAborted();
-    const client = new Client({ ...this.options, owner: deriveSubaccountKey(checkOwner(this.owner), index) });
+    const client = new Client({ ...this.options, owner: deriveSubaccountKey(checkOwner(this.owner), index) }, this);
     addAbortListener(
       client.controller.signal,
       addAbortListener(this.controller.signal, () => client.close()),
@@ -372,7 +381,6 @@ export class Client {
       throw new InvalidInputError("isolated margin needs the owner key of the parent, not a trade key or a subaccount");
     const subaccount = this.openSubaccount(FIRST_ISOLATED_SUBACCOUNT + this.getMarket(selector).index);
     try {
-      // The answer also tells the new client of markets that were listed after the genesis.
       return await run(subaccount, await subaccount.fetchMarketByIndex(this.getMarket(selector).index));
     } finally {
       subaccount.close();

@@ -7,11 +7,12 @@
 
 namespace furrow::client {
 
-// Adds the epochs that `endpoint` proves to `verifier`. Blocks, and fails at the first page that adds none.
+// Adds the epochs that `endpoint` proves to `verifier`. Blocks, and fails at the first page that adds none. The epochs
+// up to a trusted one are first downloaded from its endpoints.
 [[nodiscard]] Result<void> download_epochs(ProofVerifier& verifier, const Endpoint& endpoint,
                                            const std::stop_token& stop_token = {});
 
-// The same, unless `verifier` accepts `certificate` already, or after another thread's download. A failure leaves the
+// Downloads the epochs and the headers that `verifier` still needs to accept `certificate`. A failure leaves the
 // certificate invalid.
 void download_epochs_of_certificate(ProofVerifier& verifier, const Endpoint& endpoint,
                                     const QuorumCertificate& certificate, const std::stop_token& stop_token);

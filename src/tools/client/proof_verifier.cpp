@@ -3,20 +3,45 @@
 #include "crypto/ed25519.h"
 
 namespace furrow::client {
+
 namespace {
 
 template <typename T>
-void insert_bounded(std::map<Height, T>& cache, const T& value) {
-  cache.try_emplace(value.height, value);
+void insert_bounded(std::map<Height, T>& cache, Height height, const T& value) {
+  cache.try_emplace(height, value);
   if (cache.size() > ProofVerifier::kMaxCachedHeights) cache.erase(cache.begin());
 }
 
+// Accepts `known_signatures`, which are valid for the same message and sorted by signer, without a check.
+class IncrementalVerifier final : public crypto::Verifier {
+ public:
+  IncrementalVerifier(const crypto::Verifier& verifier, const QuorumCertificate& certificate,
+                      std::span<const ValidatorSignature> known_signatures)
+      : verifier_{verifier}, certificate_{certificate}, known_signatures_{known_signatures} {}
+
+  // `checks` are those of the certificate's signatures, in their order.
+  void verify_signatures(std::span<crypto::SignatureCheck> checks) const override {
+    for (std::size_t index = 0; index < checks.size(); ++index) {
+      const ValidatorSignature& entry = certificate_.signatures[index];
+      const auto known = std::ranges::lower_bound(known_signatures_, entry.signer, {}, &ValidatorSignature::signer);
+      checks[index].is_valid = known != known_signatures_.end() && *known == entry;
+      if (!checks[index].is_valid) verifier_.verify_signatures(checks.subspan(index, 1));
+    }
+  }
+
+ private:
+  const crypto::Verifier& verifier_;
+  const QuorumCertificate& certificate_;
+  std::span<const ValidatorSignature> known_signatures_;
+};
+
 }  // namespace
 
-ProofVerifier::ProofVerifier(Chain chain, std::optional<Hash> trusted_epoch_id)
+ProofVerifier::ProofVerifier(Chain chain, std::optional<TrustedEpoch> trusted_epoch)
     : chain_{std::move(chain)},
+      trusted_epoch_{std::move(trusted_epoch)},
       signature_verifier_{crypto::make_ed25519_verifier()},
-      missing_epoch_id_{trusted_epoch_id == chain_.get_id() ? std::nullopt : trusted_epoch_id} {}
+      is_trusted_epoch_missing_{trusted_epoch_ && trusted_epoch_->id != chain_.get_id()} {}
 
 std::shared_ptr<const EpochHistory> ProofVerifier::get_epochs() const {
   const std::scoped_lock lock{mutex_};
@@ -28,26 +53,53 @@ Result<void> ProofVerifier::add_epoch_proofs(EpochNumber first_number, std::vect
   auto epochs = std::make_shared<EpochHistory>(*epochs_);
   for (std::size_t index = epochs->get_latest_number() - first_number; index < proofs.size(); ++index)
     FURROW_RETURN_IF_ERROR(epochs->add_proof(*signature_verifier_, std::move(proofs[index])));
-  if (missing_epoch_id_ && epochs->contains_epoch(*missing_epoch_id_)) missing_epoch_id_.reset();
   epochs_ = std::move(epochs);
+  signed_votes_.clear();  // A height can now belong to a later epoch.
   return {};
 }
 
-Result<void> ProofVerifier::check_trusted_epoch() const {
+const TrustedEpoch* ProofVerifier::find_missing_epoch() const {
   const std::scoped_lock lock{mutex_};
-  if (missing_epoch_id_) return make_error("no epoch proofs lead to the trusted epoch {}", *missing_epoch_id_);
+  return is_trusted_epoch_missing_ ? &*trusted_epoch_ : nullptr;
+}
+
+void ProofVerifier::adopt_trusted_epochs(std::shared_ptr<const EpochHistory> epochs) {
+  const std::scoped_lock lock{mutex_};
+  if (std::exchange(is_trusted_epoch_missing_, false)) epochs_ = std::move(epochs);
+}
+
+Result<void> ProofVerifier::check_trusted_epoch() const {
+  if (const TrustedEpoch* const epoch = find_missing_epoch())
+    return make_error("no epoch proofs lead to the trusted epoch {}, or the endpoints' proofs differ", epoch->id);
+  return {};
+}
+
+Result<void> ProofVerifier::verify_signatures(const QuorumCertificate& certificate) {
+  FURROW_RETURN_IF_ERROR(check_trusted_epoch());
+  const std::scoped_lock lock{mutex_};
+  const auto known = signed_votes_.find(certificate.data.height);
+  if (known == signed_votes_.end() || known->second.data != certificate.data) {
+    FURROW_RETURN_IF_ERROR(epochs_->verify_commit_certificate(*signature_verifier_, certificate));
+    insert_bounded(signed_votes_, certificate.data.height, certificate);
+    return {};
+  }
+  std::vector<ValidatorSignature>& signatures = known->second.signatures;
+  const IncrementalVerifier verifier{*signature_verifier_, certificate, signatures};
+  FURROW_RETURN_IF_ERROR(epochs_->verify_commit_certificate(verifier, certificate));
+  std::vector<ValidatorSignature> all_signatures;
+  std::ranges::set_union(signatures, certificate.signatures, std::back_inserter(all_signatures), {},
+                         &ValidatorSignature::signer, &ValidatorSignature::signer);
+  signatures = std::move(all_signatures);
   return {};
 }
 
 Result<void> ProofVerifier::verify_certificate(const QuorumCertificate& certificate) {
-  FURROW_RETURN_IF_ERROR(check_trusted_epoch());
-  const VoteData& vote = certificate.data;
+  FURROW_RETURN_IF_ERROR(verify_signatures(certificate));
+  const std::optional<ExecutionHeader>& header = certificate.data.committed_header;
   const std::scoped_lock lock{mutex_};
-  if (const auto known = certified_votes_.find(vote.height); known != certified_votes_.end() && known->second == vote)
-    return {};
-  FURROW_RETURN_IF_ERROR(epochs_->verify_commit_certificate(*signature_verifier_, certificate));
-  insert_bounded(certified_votes_, vote);
-  return {};
+  if (!epochs_->has_retired_signer(certificate) || (header && linked_headers_.contains(*header))) return {};
+  return make_error("a retired key has signed height {}, and no headers link that to epoch {}",
+                    certificate.get_committed_height(), epochs_->get_latest_number());
 }
 
 Result<ExecutionHeader> ProofVerifier::verify_finality(const FinalityProof& proof) {
@@ -60,7 +112,7 @@ Result<ExecutionHeader> ProofVerifier::verify_finality(const FinalityProof& proo
     conflicting_height_ = conflicting_height_.value_or(header->height);
     return make_error("two different headers are certified for height {}", header->height);
   }
-  insert_bounded(proven_headers_, *header);
+  insert_bounded(proven_headers_, header->height, *header);
   return header;
 }
 

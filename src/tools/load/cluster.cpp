@@ -115,7 +115,9 @@ Result<Cluster> read_cluster(const ClusterOptions& options) {
   const std::optional<Hash> trusted_epoch_id = Hash::parse_hex(options.trusted_epoch_id);
   if (!trusted_epoch_id && !options.trusted_epoch_id.empty())
     return make_error("--trusted-epoch is \"{}\"; expected 64 hexadecimal digits", options.trusted_epoch_id);
-  Cluster cluster{*std::move(endpoints), std::make_unique<client::ProofVerifier>(*std::move(chain), trusted_epoch_id)};
+  std::optional<client::TrustedEpoch> trusted_epoch;
+  if (trusted_epoch_id) trusted_epoch = {*trusted_epoch_id, *endpoints};
+  Cluster cluster{*std::move(endpoints), std::make_unique<client::ProofVerifier>(*std::move(chain), trusted_epoch)};
   if (const auto& path = choose_nonempty(options.bridge_key_file, localnet->bridge_key_file); !path.empty()) {
     const auto signer = read_signer(cluster, path, &exchange::ExchangeConfig::get_bridge_keys, "the bridge");
     if (!signer) return signer.error();

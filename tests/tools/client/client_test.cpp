@@ -185,15 +185,18 @@ TEST_F(ClientTest, ReportsTwoCertifiedHeadersAtOneHeight) {
   EXPECT_EQ(verifier_.get_conflicting_height(), Height{5});
 }
 
-TEST_F(ClientTest, VerifiesEvictedCertificateAgain) {
-  FinalityProof unsigned_proof = make_commit({1}).finality;
-  ASSERT_TRUE(verifier_.verify_finality(unsigned_proof));
-  unsigned_proof.certificate.signatures.clear();
-  EXPECT_TRUE(verifier_.verify_finality(unsigned_proof));
-  for (std::uint64_t offset = 0; offset < ProofVerifier::kMaxCachedHeights; ++offset) {
-    ASSERT_TRUE(verifier_.verify_finality(make_commit({2 + offset}).finality));
-  }
-  EXPECT_FALSE(verifier_.verify_finality(unsigned_proof));
+TEST_F(ClientTest, RejectsACachedVoteWithInvalidSignatures) {
+  const FinalityProof proof = make_commit({1}).finality;
+  ASSERT_TRUE(verifier_.verify_finality(proof));
+  FinalityProof changed_proof = proof;
+  std::vector<ValidatorSignature>& signatures = changed_proof.certificate.signatures;
+  signatures.back().signature = signatures.front().signature;
+  EXPECT_FALSE(verifier_.verify_finality(changed_proof));
+  signatures.back() = signatures.front();
+  EXPECT_FALSE(verifier_.verify_finality(changed_proof));
+  signatures.clear();
+  EXPECT_FALSE(verifier_.verify_finality(changed_proof));
+  EXPECT_TRUE(verifier_.verify_finality(proof));
 }
 
 TEST_F(ClientTest, ResendsSameBytesAfterDisconnect) {

@@ -5,9 +5,10 @@ from typing import Any
 
 from furrow import frames
 from furrow.codec import Bytes32, Codec
-from furrow.digests import HEADER_DOMAIN, REQUEST_DOMAIN, compute_digest
+from furrow.digests import REQUEST_DOMAIN, compute_digest
 from furrow.errors import InvalidInputError, ProofError
 from furrow.events import Event, Receipt
+from furrow.linked_headers import hash_header
 from furrow.poll import Answer
 from furrow.proof_records import FINALITY_CODEC, HEADER_CODEC, AccountQuery, ExecutionHeader
 from furrow.proofs import decode_events
@@ -27,10 +28,6 @@ class CommittedBlock:
     header: ExecutionHeader
     events: list[Event]
     receipts: list[Receipt] = field(repr=False)
-
-
-def _hash_header(header: ExecutionHeader) -> bytes:
-    return compute_digest(HEADER_DOMAIN, HEADER_CODEC.encode_value(header))
 
 
 class BlockSubscription(Subscription[CommittedBlock]):
@@ -54,7 +51,7 @@ class BlockSubscription(Subscription[CommittedBlock]):
         page_count = len({page.page_index for page in frame.proof.pages})
         if (header.height, header.result_page_count) != (frame.height, page_count):
             raise ProofError(f"the frame of height {frame.height} does not prove all pages of that block")
-        if self._previous is not None and header.previous_header_hash != _hash_header(self._previous):
+        if self._previous is not None and header.previous_header_hash != hash_header(self._previous):
             raise ProofError(f"the block of height {header.height} does not follow height {self._previous.height}")
         self._previous = header
         self.record_progress()
@@ -74,7 +71,7 @@ async def fetch_header(queries: QueryRunner, height: int) -> ExecutionHeader:
         successor = queries.verifier.verify_finality(proof)
         body = await queries.transport.fetch_json(endpoint, f"/v1/blocks/{height}", timeout_s)
         header = HEADER_CODEC.parse_json((body or {}).get("header"))
-        if not header.height <= height < successor.height or _hash_header(header) != successor.previous_header_hash:
+        if not header.height <= height < successor.height or hash_header(header) != successor.previous_header_hash:
             raise ProofError(f"the header of height {header.height} is not the last one up to height {height}")
         return Answer(header)
 

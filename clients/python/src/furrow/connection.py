@@ -11,6 +11,7 @@ import aiohttp
 from furrow import frames
 from furrow.epoch_download import find_frame_certificate
 from furrow.errors import ClientClosedError, ListLengthError, ProtocolError, SizeLimitError
+from furrow.proof_records import QuorumCertificate
 from furrow.transport import ENDPOINT_ERRORS, MAX_MESSAGE_BYTES, Transport, convert_library_errors
 
 # A failed validator never completes the closing handshake.
@@ -92,6 +93,10 @@ class Connection(ABC):
         """Called after `wake_writer`, before `take_frame`."""
         return
 
+    def restore_signatures(self, certificate: QuorumCertificate) -> None:
+        """A connection that sets `omit_repeated_signatures` overrides it."""
+        return
+
     def get_keepalive_timeout_s(self) -> float:
         return self._transport.settings.failover_timeout_s
 
@@ -135,8 +140,10 @@ class Connection(ABC):
             kind, data, _ = await socket.receive()
             if kind is aiohttp.WSMsgType.BINARY:
                 frame = decode_frame(data)
-                if self._transport.settings.verify_proofs or isinstance(frame, frames.StateFrame):
-                    await self._transport.epoch_downloader.fetch_epochs_of(self.endpoint, find_frame_certificate(frame))
+                if (certificate := find_frame_certificate(frame)) is not None:
+                    self.restore_signatures(certificate)
+                    if self._transport.settings.verify_proofs or isinstance(frame, frames.StateFrame):
+                        await self._transport.epoch_downloader.prepare_certificates(self.endpoint, [certificate])
                 self.handle_frame(frame, len(data))
             elif kind is aiohttp.WSMsgType.PONG:
                 continue

@@ -7,6 +7,7 @@ REQUEST_DOMAIN = b"\x11"
 BLOCK_DOMAIN = b"\x13"
 HEADER_DOMAIN = b"\x14"
 VOTE_DOMAIN = b"\x17"
+EPOCH_HISTORY_DOMAIN = b"\x1d"
 
 
 def compute_digest(domain: bytes, content: bytes) -> bytes:

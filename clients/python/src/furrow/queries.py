@@ -188,7 +188,7 @@ class QueryRunner:
         if not is_latest and not isinstance(query, records.BookQuery):
             self.transport.ranking.record_round_trip(endpoint, time.monotonic() - start_time)
         if not self.verifier.is_enabled:  # Only the certificate shows which epoch's parameters value the state.
-            await self.transport.epoch_downloader.fetch_epochs_of(endpoint, frame.finality.certificate)
+            await self.transport.epoch_downloader.prepare_certificates(endpoint, [frame.finality.certificate])
         assembler = StateAssembler(self.verifier)
         with self.transport.track_download(endpoint):
             while (state := assembler.add_part(frame)) is None:

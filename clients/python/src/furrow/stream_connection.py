@@ -106,18 +106,14 @@ class StreamConnection(Connection):
         return min(timeout_s * self._pool.backoff_factor, 2 * super().get_keepalive_timeout_s())
 
     def handle_frame(self, frame: frames.ServerFrame, size_bytes: int) -> None:
-        if isinstance(frame, frames.StreamFrame) and frame.proof is not None:
-            self._restore_signatures(frame.proof.finality.certificate)
         match frame:
             case frames.StreamFrame() | frames.SubscribedFrame() | frames.PendingStreamFrame() | frames.CandleFrame():
                 self._deliver_frame(frame.stream, frame, size_bytes)
             case frames.StateFrame():
-                self._restore_signatures(frame.finality.certificate)
                 if (stream := self._pool.make_state_stream(frame.query)) in self._channels:
                     self._last_state_frames[stream] = frame
                 self._deliver_frame(stream, frame, size_bytes)
             case frames.FinalityFrame():
-                self._restore_signatures(frame.finality.certificate)
                 self._pool.verifier.verify_finality(frame.finality)
             case frames.UnsubscribedFrame():
                 self._handle_unsubscribed(frame)
@@ -146,7 +142,7 @@ class StreamConnection(Connection):
         self._last_state_frames.pop(stream, None)
         return self._channels.pop(stream, [])
 
-    def _restore_signatures(self, certificate: QuorumCertificate) -> None:
+    def restore_signatures(self, certificate: QuorumCertificate) -> None:
         """The validator omits signatures that it has just sent."""
         if certificate.signatures:
             self._signed_certificate = certificate

@@ -18,7 +18,7 @@ import aiohttp
 
 from furrow.codec import U64, Codec
 from furrow.endpoints import EndpointRanking
-from furrow.epoch_download import EpochDownloader, find_highest_certificate
+from furrow.epoch_download import EpochDownloader, list_certificates
 from furrow.epochs import EpochHistory
 from furrow.errors import ClientClosedError, ConfigurationError, InvalidInputError, ProtocolError, SizeLimitError
 from furrow.genesis import Genesis, get_max_faulty_count
@@ -155,10 +155,12 @@ class Transport:
         self.ranking = EndpointRanking(endpoints)
         self.settings = settings
         self.genesis = genesis
-        self.epoch_downloader = EpochDownloader(history, self._fetch_epoch_page)
         max_faulty_count = settings.max_faulty_endpoints
         # This many endpoints include a correct one, so an unprovable statement needs this many.
         self.confirmation_count = 1 + (get_max_faulty_count(genesis) if max_faulty_count is None else max_faulty_count)
+        self.epoch_downloader = EpochDownloader(
+            history, self._fetch_epoch_page, endpoints, self.confirmation_count, settings
+        )
         # For a decision that is no answer, such as to raise a limit or to give up, all endpoints suffice if fewer.
         self.agreement_count = min(self.confirmation_count, len(endpoints))
         # Of MAX_MESSAGE_BYTES. A single endpoint raises it only if `max_faulty_endpoints` is 0.
@@ -292,6 +294,7 @@ class Transport:
 
     async def close(self) -> None:
         self.is_closed = True
+        await self.epoch_downloader.close()
         if self._session is not None:
             await self._session.close()
 
@@ -309,10 +312,10 @@ class Transport:
         return await self._parse_proven_response(endpoint, path, status, body)
 
     async def _parse_proven_response(self, endpoint: str, path: str, status: int, body: bytearray) -> Any:
-        """Also fetches the epochs that the response's certificates need."""
+        """Also fetches the epochs and the headers that the response's certificates need."""
         document = _parse_response(path, status, body)
         if self.settings.verify_proofs and b'"certificate"' in body:
-            await self.epoch_downloader.fetch_epochs_of(endpoint, find_highest_certificate(document))
+            await self.epoch_downloader.prepare_certificates(endpoint, list_certificates(document))
         return document
 
     async def _fetch_epoch_page(self, endpoint: str, path: str) -> Any:

@@ -2,7 +2,6 @@
 
 import { areBytesEqual } from "../encoding/bytes.js";
 import { decodeValues } from "../encoding/decoder.js";
-import { encodeValue } from "../encoding/encoder.js";
 import type {
   Event,
   EventProof,
@@ -17,6 +16,7 @@ import { ProofError } from "../errors.js";
 import { computeDigest } from "./digests.js";
 import { EpochHistory } from "./epochs.js";
 import type { Genesis } from "./genesis.js";
+import { hashHeader } from "./linked-headers.js";
 
 const DIGEST_BYTES = 32;
 
@@ -37,6 +37,8 @@ export class ProofVerifier {
   readonly epochs: EpochHistory;
   /** Adds the epochs of the endpoint `url` to `epochs`. */
   downloadEpochs: ((url: string) => Promise<void>) | undefined;
+  /** Adds the endpoint's headers down to `height` to `epochs.linkedHeaders`. */
+  downloadHeaders: ((url: string, height: bigint) => Promise<void>) | undefined;
 
   constructor(
     readonly genesis: Genesis,
@@ -49,10 +51,16 @@ export class ProofVerifier {
     let header = proof.certificate.data.committedHeader;
     if (!header) throw new ProofError("the certificate has no committedHeader");
     await this.verifyCertificate(proof.certificate, header.height, url);
+    if (url !== undefined && this.epochs.isUnlinked(proof.certificate, header))
+      await this.downloadHeaders?.(url, header.height);
+    if (this.epochs.isUnlinked(proof.certificate, header)) {
+      const { number } = this.epochs.latest;
+      throw new ProofError(
+        `a retired key has signed height ${header.height}, and no headers link that to epoch ${number}`,
+      );
+    }
     for (const ancestor of proof.headers.toReversed()) {
-      if (
-        !areBytesEqual(computeDigest("header", encodeValue("ExecutionHeader", ancestor)), header.previousHeaderHash)
-      ) {
+      if (!areBytesEqual(hashHeader(ancestor), header.previousHeaderHash)) {
         throw new ProofError(`the header of height ${ancestor.height} does not precede height ${header.height}`);
       }
       header = ancestor;

@@ -19,9 +19,9 @@ export function decodeValue<T extends string>(type: T, bytes: Uint8Array): Value
   return value as ValueOf<T>;
 }
 
-/** Decodes one value, and ignores the bytes after it. */
-export function decodePrefix<T extends string>(type: T, bytes: Uint8Array): ValueOf<T> {
-  return getDecoder(type)(new ByteReader(bytes)) as ValueOf<T>;
+/** Decodes one value, and leaves `reader` after it. */
+export function readValue<T extends string>(type: T, reader: ByteReader): ValueOf<T> {
+  return getDecoder(type)(reader) as ValueOf<T>;
 }
 
 /** Decodes a concatenation of values that has no count. */

@@ -31,6 +31,7 @@ HttpResponse make_epoch_page(const SharedEpochs& epochs, std::uint16_t signal_co
                                address == epoch.addresses.end() ? std::nullopt : std::optional{address->second},
                                get_next_sequence(chain, index)});
   }
+  page.history_id = epochs->get_history_id();
   page.from = first_number;
   page.proofs = epochs->list_proofs(first_number, EpochPage::kTargetBytes);
   for (const EpochProof& proof : page.proofs) page.encoded_blocks.push_back(encode(proof.block));

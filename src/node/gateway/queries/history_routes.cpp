@@ -1,5 +1,6 @@
 #include "gateway/queries/block_requests.h"
 #include "gateway/routes.h"
+#include "protocol/linked_headers.h"
 
 namespace furrow::gateway {
 namespace {
@@ -27,6 +28,17 @@ struct ResultParameters {
   std::uint32_t limit = kMaxResultPagesPerResponse;
   bool or_next = false;
   FURROW_RECORD(ResultParameters, height, format, or_next, cursor, limit)
+};
+
+struct HeaderParameters {
+  Height height;
+  std::uint32_t limit = LinkedHeaders::kMaxPageLength;
+  FURROW_RECORD(HeaderParameters, height, limit)
+};
+
+struct HeaderPage {
+  std::vector<Bytes> encoded_headers;
+  FURROW_RECORD(HeaderPage, encoded_headers)
 };
 
 struct HeightSummary {
@@ -83,6 +95,19 @@ QueryResult get_block(const QuerySource& source, const HeightField& parameters) 
   return make_response_at(parameters.height, HeightSummary{block_id, header->state_hash, *header});
 }
 
+// The page ends early at height 0, and at a block that this node lacks.
+QueryResult get_block_headers(const QuerySource& source, const HeaderParameters& parameters) {
+  if (auto error = check_count("limit", parameters.limit, LinkedHeaders::kMaxPageLength)) return *error;
+  RefusalOr<ExecutionHeader> header = read_header(source, parameters.height);
+  if (!header) return header.error();
+  HeaderPage page;
+  for (; header; header = read_header(source, header->height - 1)) {
+    page.encoded_headers.push_back(encode(*header));
+    if (page.encoded_headers.size() == parameters.limit || header->height == Height{}) break;
+  }
+  return make_response_at(parameters.height, page);
+}
+
 QueryResult get_block_requests(const QuerySource& source, const RecordParameters& parameters) {
   const RefusalOr<Height> height = find_block_height(source, parameters.height, parameters.or_next);
   if (!height) return height.error();
@@ -129,6 +154,7 @@ QueryResult get_block_results(const QuerySource& source, const ResultParameters&
 
 void add_history_routes(const QueryRouter& router) {
   router.add_history_route("/v1/blocks/{height}", get_block);
+  router.add_history_route("/v1/blocks/{height}/headers", get_block_headers);
   router.add_history_route("/v1/blocks/{height}/requests", get_block_requests);
   router.add_history_route("/v1/blocks/{height}/requests/{request_id}", get_request_body);
   router.add_history_route("/v1/blocks/{height}/results", get_block_results);
