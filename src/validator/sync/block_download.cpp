@@ -31,12 +31,7 @@ void BlockDownload::send_requests(std::span<const PeerIndex> peers, std::uint64_
   peers_.assign(peers.begin(), peers.end());
   schedule_blocks(window_bytes);
   const Height last_header_height = get_height_before(blocks_.size());
-  const std::size_t queued_header_bytes = (blocks_.size() - summarized_count_) * sizeof(PendingBlock);
-  if (last_header_height < heights_.last && queued_header_bytes < kMaxQueuedHeaderBytes) {
-    const HeadersRequest request{limit_heights({last_header_height, heights_.last}),
-                                 partial_proof_ ? partial_proof_->headers.front().height : Height{}};
-    ensure_request(headers_request_id_, request, deadline);
-  }
+  request_headers(deadline);
   if (summarized_count_ < blocks_.size() && queued_summary_bytes_ < kMaxQueuedSummaryBytes) {
     const HeightRange heights{blocks_[summarized_count_].get_height() - 1, last_header_height};
     ensure_request(summaries_request_id_, SummariesRequest{limit_heights(heights)}, deadline);
@@ -48,6 +43,22 @@ void BlockDownload::send_requests(std::span<const PeerIndex> peers, std::uint64_
     for (BatchTask& task : batch_tasks_) {
       if (task.request_id.has_value() == is_repetition && !request_batches(task, deadline)) return;
     }
+  }
+}
+
+void BlockDownload::request_headers(NextDeadline& deadline) {
+  if (link_download_ && link_download_->is_finished()) {
+    if (const auto peer = link_download_->find_faulty_source()) context_.pool.ban_peer(*peer, deadline.get_now());
+    link_download_.reset();
+  }
+  const Height last_header_height = get_height_before(blocks_.size());
+  const std::size_t queued_header_bytes = (blocks_.size() - summarized_count_) * sizeof(PendingBlock);
+  if (link_download_) {
+    ensure_request(headers_request_id_, link_download_->make_request(), deadline);
+  } else if (last_header_height < heights_.last && queued_header_bytes < kMaxQueuedHeaderBytes) {
+    const HeadersRequest request{limit_heights({last_header_height, heights_.last}),
+                                 partial_proof_ ? partial_proof_->headers.front().height : Height{}};
+    ensure_request(headers_request_id_, request, deadline);
   }
 }
 
@@ -179,8 +190,11 @@ void BlockDownload::continue_results(PendingBlock& block, NextDeadline& deadline
 }
 
 ResponseQuality BlockDownload::handle_response(AnsweredRequest answered, MonotonicTime now) {
-  if (answered.get_presumed_quality() == ResponseQuality::unavailable) return ResponseQuality::unavailable;
   now_ = now;
+  if (const auto* const request = std::get_if<HeadersRequest>(&answered.request);
+      request != nullptr && link_download_ && !link_download_->is_finished() && link_download_->is_awaited(*request))
+    return add_link_response(std::get_if<HeadersResponse>(&answered.response));
+  if (answered.get_presumed_quality() == ResponseQuality::unavailable) return ResponseQuality::unavailable;
   const auto add = [&](const auto& request, auto& response) {
     if constexpr (requires { this->add_response(answered.peer, request, response); }) {
       return this->add_response(answered.peer, request, response);
@@ -189,6 +203,15 @@ ResponseQuality BlockDownload::handle_response(AnsweredRequest answered, Monoton
     }
   };
   return std::visit(add, answered.request, answered.response);
+}
+
+ResponseQuality BlockDownload::add_link_response(const HeadersResponse* response) {
+  const ResponseQuality quality = link_download_->add_response(response);
+  if (quality == ResponseQuality::useful) {
+    progress_time_ = now_;
+    headers_request_id_.reset();
+  }
+  return quality;
 }
 
 ResponseQuality BlockDownload::add_response(PeerIndex peer, const HeadersRequest& request, HeadersResponse& response) {
@@ -211,6 +234,13 @@ ResponseQuality BlockDownload::add_response(PeerIndex peer, const HeadersRequest
     if (previous_height <= last_known_height) continue;
     if (!context_.certificates.verify_certificate(proof.certificate)) {
       return ResponseQuality::invalid;
+    }
+    if (context_.certificates.is_unlinked(proof.certificate)) {
+      if (link_download_) break;
+      link_download_.emplace(context_.certificates.get_linked_headers(), *proof.certificate.data.committed_header,
+                             peer);
+      headers_request_id_.reset();
+      break;
     }
     if (blocks_.empty()) progress_time_ = now_;
     const bool is_partial =
@@ -280,6 +310,7 @@ bool BlockDownload::merge_proof(const FinalityProof& proof) {
   if (header.height <= heights_.after || block == blocks_.end() || (!is_omitted(header) && block->certificate))
     return true;
   if (!context_.certificates.verify_certificate(proof.certificate)) return false;
+  if (context_.certificates.is_unlinked(proof.certificate)) return true;
   if (is_omitted(header)) {
     context_.pool.ban_peer(block->header_source, now_);
     discard_blocks();

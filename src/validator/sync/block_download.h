@@ -4,6 +4,7 @@
 #include <list>
 
 #include "sync/download_context.h"
+#include "sync/header_link_download.h"
 #include "sync/partial_results.h"
 
 namespace furrow::sync {
@@ -76,6 +77,8 @@ class BlockDownload {
     std::optional<PeerIndex> slice_source;  // Absent if the slices are from several peers.
   };
 
+  void request_headers(NextDeadline& deadline);
+  ResponseQuality add_link_response(const HeadersResponse* response);
   void schedule_blocks(std::uint64_t window_bytes);
   void schedule_batches(PendingBlock& block);
   void retry_headers(NextDeadline& deadline);
@@ -135,9 +138,10 @@ class BlockDownload {
   // The payload of the summarized blocks after the last certificate among them.
   std::uint64_t uncertified_bytes_ = 0;
   std::list<BatchTask> batch_tasks_;
-  std::size_t max_received_header_count_ = 0;   // In one response.
-  SizeLimit proof_limit_;                       // For the proof that follows blocks_.
-  std::optional<FinalityProof> partial_proof_;  // The verified end of that proof, if it takes several responses.
+  std::size_t max_received_header_count_ = 0;        // In one response.
+  SizeLimit proof_limit_;                            // For the proof that follows blocks_.
+  std::optional<FinalityProof> partial_proof_;       // The verified end of that proof, if it takes several responses.
+  std::optional<HeaderLinkDownload> link_download_;  // For the certificate that follows blocks_.
   std::optional<SyncRequestId> headers_request_id_;
   std::optional<SyncRequestId> summaries_request_id_;
   std::optional<SyncRequestId> header_retry_request_id_;

@@ -1,6 +1,12 @@
 #pragma once
 
+#include <memory>
+
 #include "common/bytes.h"
+
+namespace furrow {
+class EpochHistory;
+}  // namespace furrow
 
 namespace furrow::sync {
 
@@ -16,6 +22,8 @@ struct Options {
   // Limits on history backfill and on the responses to all peers together.
   std::uint64_t backfill_bytes_per_s = 32 * kMebibyte;
   std::uint64_t serve_bytes_per_s = 64 * kMebibyte;
+  // If it is set, keys that these epochs have retired prove a block only with a hash chain to a closing block's header.
+  std::shared_ptr<const EpochHistory> trusted_epochs;
 };
 
 }  // namespace furrow::sync

@@ -30,6 +30,7 @@ void SnapshotSources::add_offer(PeerIndex peer, SnapshotOffer offer, MonotonicTi
     if (!context_.certificates.verify_certificate(offer.certificate)) {
       return context_.pool.ban_peer(peer, now);
     }
+    if (context_.certificates.is_unlinked(offer.certificate)) return;
     offered_certificates_[height] = std::make_shared<const QuorumCertificate>(std::move(offer.certificate));
   }
   peers_[peer].height = height;

@@ -133,6 +133,9 @@ class Sync final : public Component<SyncInput> {
   void handle_input(StorageOpened opened) {
     if (opened.certificate) opened_header_ = *opened.certificate->data.committed_header;
     lag_.add_target(opened_header_, now_);
+    // Whatever peers report, a node below the trusted epoch has not caught up.
+    if (const SharedEpochs& trusted = options_.trusted_epochs; trusted && trusted->get_latest_number() > 0)
+      lag_.add_target(*trusted->get_proof(trusted->get_latest_number() - 1).certificate.data.committed_header, now_);
     for (HistorySources* sources : backfill_.list_sources()) sources->set_retention(opened.retention);
     lag_.add_startup_report(context_.self);
     server_.open_storage(opened.certificate);
@@ -215,7 +218,7 @@ class Sync final : public Component<SyncInput> {
   Options options_;
   LinkTable links_{context_.chain};
   EpochExchange epochs_{context_};
-  CertificateCache certificates_{context_, epochs_};
+  CertificateCache certificates_{context_, epochs_, options_.trusted_epochs};
   LagTracker lag_{context_.chain, context_.self};
   // Separate pools, so that peers that have pruned old history are still asked for recent blocks.
   RequestPool catch_up_pool_{context_, make_first_request_id(context_, "catch-up requests")};

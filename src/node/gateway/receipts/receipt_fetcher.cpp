@@ -69,6 +69,8 @@ std::optional<ExecutionHeader> ReceiptFetcher::verify_response(PeerIndex peer, c
     suspend_peer(peer, now + kInvalidProofSuspension);
     return std::nullopt;
   }
+  // Retired keys can sign anything, so only this node's own block decides. An honest peer has such proofs too.
+  if (epochs_->has_retired_signer(response.certificate)) return std::nullopt;
   if (peer == primary_) {
     ++primary_response_count_;
   } else if (sender.is_backup) {
