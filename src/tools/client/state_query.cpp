@@ -15,6 +15,8 @@ using enum QueryError::Kind;
 
 // A new process has no verified height to pass as `min_height`.
 constexpr std::string_view kLatestParameters = "latest=true&allow_stalled=true";
+// The download of an account's open orders may exceed the maximum age by this much for each of them.
+constexpr UnixTimeMs kOrderDownloadTimeMs = 1;
 constexpr Duration kFurtherPartsTimeout = std::chrono::minutes{2};
 
 // Parameters can be appended to the result.
@@ -55,14 +57,37 @@ class ProofQuery {
         max_age_ms_{max_age_ms},
         endpoints_{list_distinct_endpoints(endpoints)} {}
 
+  // The endpoints race until one has delivered all parts, and only then is the age of its block checked.
   Result<std::optional<VerifiedAnswer>, QueryError> find_answer() {
-    while (std::optional<Download> download = select_download()) {
-      auto answer = finish_download(*download);
-      if (answer) return VerifiedAnswer{download->endpoint, download->header, *std::move(answer), download->is_recent};
-      record_error(answer.error());
-      std::erase(endpoints_, download->endpoint);
+    std::optional<VerifiedAnswer> highest;
+    std::size_t proof_count = 0;
+    std::size_t absence_count = 0;
+    UnixTimeMs age_ms = 0;
+    const auto consume_response = [&](const Endpoint& /*endpoint*/, Response response) {
+      if (!response) {
+        record_error(response.error());
+        return false;
+      }
+      if (!*response) return ++absence_count > chain_.get_max_faulty_count();
+      ++proof_count;
+      if (!highest || (*response)->header.height > highest->header.height) highest = *std::move(response);
+      age_ms = compute_clock_distance_ms(*highest);
+      return highest->is_recent = age_ms <= max_age_ms_;
+    };
+    race_endpoints(endpoints_, 1, std::bind_front(&ProofQuery::download_answer, this), consume_response);
+    if (highest) {
+      if (highest->is_recent) return highest;
+      const std::string description =
+          fmt::format("the block time of height {} is {} ms from this machine's clock", highest->header.height, age_ms);
+      if (proof_count > chain_.get_max_faulty_count() && absence_count == 0) {
+        log_message(LogLevel::warning, "the chain has halted, or the clock is wrong: {}", description);
+        return highest;
+      }
+      record_error({unconfirmed, fmt::format("{} is behind, the chain has halted, or the clock is wrong: {}, and "
+                                             "max_age_ms is {}",
+                                             highest->endpoint.get_url(), description, max_age_ms_)});
     }
-    if (absence_count_ != 0) return std::optional<VerifiedAnswer>{};
+    if (absence_count != 0) return std::optional<VerifiedAnswer>{};
     return QueryError{error_.kind, "no endpoint proves a current answer; " + error_.message};
   }
 
@@ -72,64 +97,40 @@ class ProofQuery {
     Endpoint endpoint;
     ExecutionHeader header;
     StateProofVerifier verifier;
-    bool is_recent = true;
   };
   // Nothing stands for an order that is not open.
-  using Response = Result<std::optional<Download>, QueryError>;
-
-  [[nodiscard]] std::optional<Download> select_download() {
-    std::optional<Download> highest;
-    std::size_t proof_count = 0;
-    UnixTimeMs age_ms = 0;
-    absence_count_ = 0;
-    const auto consume_response = [&](const Endpoint& /*endpoint*/, Response response) {
-      if (!response) {
-        record_error(response.error());
-        return false;
-      }
-      if (!*response) return ++absence_count_ > chain_.get_max_faulty_count();
-      ++proof_count;
-      if (!highest || (*response)->header.height > highest->header.height) highest = *std::move(response);
-      age_ms = compute_clock_distance_ms(highest->header);
-      return age_ms <= max_age_ms_;
-    };
-    race_endpoints(endpoints_, 1, std::bind_front(&ProofQuery::start_download, this), consume_response);
-    if (!highest || age_ms <= max_age_ms_) return highest;
-
-    const std::string description =
-        fmt::format("the block time of height {} is {} ms from this machine's clock", highest->header.height, age_ms);
-    if (proof_count > chain_.get_max_faulty_count() && absence_count_ == 0) {
-      highest->is_recent = false;
-      log_message(LogLevel::warning, "the chain has halted, or the clock is wrong: {}", description);
-      return highest;
-    }
-    record_error({unconfirmed, fmt::format("{} is behind, the chain has halted, or the clock is wrong: {}, and "
-                                           "max_age_ms is {}",
-                                           highest->endpoint.get_url(), description, max_age_ms_)});
-    return std::nullopt;
-  }
+  using Response = Result<std::optional<VerifiedAnswer>, QueryError>;
 
   // A block from the future shows a clock by which an old one would seem current.
-  [[nodiscard]] static UnixTimeMs compute_clock_distance_ms(const ExecutionHeader& header) {
+  [[nodiscard]] UnixTimeMs compute_clock_distance_ms(const VerifiedAnswer& verified) const {
     const UnixTimeMs now_ms = read_clocks().unix_ms;
-    return std::max(now_ms, header.time_ms) - std::min(now_ms, header.time_ms);
+    const UnixTimeMs block_time_ms = verified.header.time_ms;
+    if (block_time_ms > now_ms) return block_time_ms - now_ms;
+    const auto* const account = std::get_if<exchange::AccountAnswer>(&verified.answer);
+    const UnixTimeMs download_time_ms = account == nullptr ? 0 : kOrderDownloadTimeMs * account->orders.size();
+    return std::max({start_time_ms_, now_ms - download_time_ms, block_time_ms}) - block_time_ms;
   }
 
   // Runs on several threads at once.
-  [[nodiscard]] Response start_download(const Endpoint& endpoint, const std::stop_token& stop_token) {
-    const auto document = find_json(endpoint, path_ + std::string{kLatestParameters}, kDefaultHttpTimeout,
-                                    kDefaultLookupTimeout, stop_token);
+  [[nodiscard]] Response download_answer(const Endpoint& endpoint, const std::stop_token& stop_token) {
+    std::string target = path_ + std::string{kLatestParameters};
+    if (min_height_ != Height{}) target += fmt::format("&min_height={}", min_height_);
+    const auto document = find_json(endpoint, target, kDefaultHttpTimeout, kDefaultLookupTimeout, stop_token);
     if (!document) return QueryError{unavailable, document.error().message};
     if (!*document) {
       if (std::holds_alternative<exchange::OrderQuery>(query_) ||
           std::holds_alternative<exchange::ClientOrderQuery>(query_))
-        return std::optional<Download>{};
+        return std::optional<VerifiedAnswer>{};
       return QueryError{unavailable, fmt::format("{} has no proof of this query; upgrade the node if its release is "
                                                  "older than this client's",
                                                  endpoint.get_url())};
     }
     Result<Download> download = verify_first_part(endpoint, **document, stop_token);
-    if (download) return *std::move(download);
+    if (download) {
+      auto answer = finish_download(*download, stop_token);
+      if (!answer) return answer.error();
+      return VerifiedAnswer{endpoint, download->header, *std::move(answer)};
+    }
     if (const auto mismatch = find_chain_mismatch(chain_, endpoint, stop_token); mismatch && *mismatch)
       return QueryError{unavailable, **mismatch};
     return make_false_answer_error(endpoint, download.error());
@@ -142,6 +143,8 @@ class ProofQuery {
     download_epochs_of_certificate(finality_verifier_, endpoint, finality->certificate, stop_token);
     const auto header = finality_verifier_.verify_finality(*finality);
     FURROW_RETURN_IF_ERROR(header);
+    if (header->height < min_height_)
+      return make_error("the proof is of height {}, below the verified height {}", header->height, min_height_);
     Download download{endpoint, *header, StateProofVerifier{header->state_hash}};
     FURROW_RETURN_IF_ERROR(add_part(download.verifier, document));
     return download;
@@ -153,12 +156,14 @@ class ProofQuery {
     return verifier.add_part(*std::move(part));
   }
 
-  [[nodiscard]] Result<exchange::StateAnswer, QueryError> finish_download(Download& download) const {
-    auto& [endpoint, header, verifier, is_recent] = download;
+  [[nodiscard]] Result<exchange::StateAnswer, QueryError> finish_download(Download& download,
+                                                                          const std::stop_token& stop_token) const {
+    auto& [endpoint, header, verifier] = download;
     for (const MonotonicTime deadline = read_monotonic_time() + kFurtherPartsTimeout; !verifier.is_complete();) {
       const std::uint32_t index = verifier.get_next_part_index();
       const auto document =
-          fetch_json(endpoint, fmt::format("{}known_height={}&part_index={}", path_, header.height, index));
+          fetch_json(endpoint, fmt::format("{}known_height={}&part_index={}", path_, header.height, index),
+                     kDefaultHttpTimeout, kDefaultLookupTimeout, stop_token);
       if (!document) return QueryError{unavailable, document.error().message};
       // A node that no longer has the height sends part 0 of another one.
       const auto received_index = read_field<std::uint32_t>(document, "/proof/part_index");
@@ -186,7 +191,8 @@ class ProofQuery {
   UnixTimeMs max_age_ms_;
   std::string path_ = format_proof_path(query_);
   std::vector<Endpoint> endpoints_;
-  std::size_t absence_count_ = 0;
+  Height min_height_ = finality_verifier_.find_highest_proven_header().value_or(ExecutionHeader{}).height;
+  UnixTimeMs start_time_ms_ = read_clocks().unix_ms;
   QueryError error_;
 };
 

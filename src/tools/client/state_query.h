@@ -26,7 +26,8 @@ struct VerifiedAnswer {
 // The age that the committed block of a current node can have on a correct clock.
 [[nodiscard]] UnixTimeMs get_default_max_age_ms(const Genesis& genesis);
 
-// Returns the answer of the first endpoint that proves it for a block within `max_age_ms` of this machine's clock.
+// Returns the first complete proof of a block that is then within `max_age_ms` of this machine's clock, and not below
+// the highest height that `verifier` had proven before the call.
 //
 // If the chain has halted or the clock is wrong, there is none. One recent proof refutes that, so every endpoint is
 // asked. The highest of at least f + 1 proofs is then returned, with a logged warning.

@@ -1,5 +1,6 @@
 """Reports the outcomes of requests, and asks the endpoints for those of the abandoned ones."""
 
+import math
 import time
 from dataclasses import dataclass
 
@@ -81,6 +82,7 @@ class OutcomeTracker:
         if submission.has_outcome:
             self._release_versions(submission)
         elif not (versions := submission.list_undecided_versions()):
+            submission.failure_reason += self._describe_slow_clock(now)
             error = make_failure_error(submission, now)
             error.cancel_result = cancel_result
             submission.request.has_failed = True
@@ -113,6 +115,12 @@ class OutcomeTracker:
                     self._pool.watch_version(endpoint, version)
             watch.round_count += 1
             watch.next_round_time = now + WATCH_DELAY_STEP_S * watch.round_count
+
+    def _describe_slow_clock(self, now: float) -> str:
+        """Lifetimes start at this machine's clock, so a slow one makes requests expire at once."""
+        lag_s = self._transport.estimate_node_time_ms(now) / 1000 - time.time()
+        is_slow = self._transport.genesis.max_clock_skew_ms / 1000 < lag_s < math.inf
+        return f"; this machine's clock is {lag_s:.0f} s behind the nodes' clocks" if is_slow else ""
 
     def _release_versions(self, submission: Submission) -> None:
         if not submission.is_queued:

@@ -74,6 +74,10 @@ class ProvenState:
         account_id = self.find_account_id(key)
         return 0 if account_id is None else tables.ACCOUNTS.read_record(self._pages, account_id).last_sequence
 
+    def count_open_orders(self, key: bytes) -> int:
+        account_id = self.find_account_id(key)
+        return 0 if account_id is None else tables.ACCOUNTS.read_record(self._pages, account_id).order_count
+
     def read_last_event_height(self, kind: MarketStreamKind, market: int | None) -> int:
         """Returns the height of the latest block with an event of the stream, or an upper bound up to the upgrade."""
         record: tables.Globals | tables.Market

@@ -26,6 +26,8 @@ MAX_CONCURRENT_REQUESTS = 256
 MAX_CAPACITY_HOLD_S = 2.0
 # Besides a block interval, a node needs this long for the next copy of a book, or to poll its peers for their height.
 NODE_WAIT_S = 0.3
+# The download of an account's open orders may exceed `max_state_age_s` by this much for each of them.
+ORDER_DOWNLOAD_TIME_S = 0.001
 # The node first asks a quorum whether it lacks a commit, unless the chain has halted.
 _LATEST_PARAMETERS = {"latest": "true", "allow_stalled": "true"}
 _LATEST_FINALITY_PATH = f"/v1/finality?{urlencode(_LATEST_PARAMETERS)}"
@@ -136,33 +138,37 @@ class QueryRunner:
     async def fetch_current_state(
         self, endpoint: str, timeout_s: float, query: StateQuery, min_height: int, is_latest: bool = False
     ) -> Answer[ProvenState]:
-        """An old state is current only if the chain has halted or the local clock is ahead, which has no proof.
+        """An old state is current only if the chain has halted or the local clock is wrong, which has no proof.
 
         With `is_latest`, a correct endpoint's state reflects all that has committed anywhere before this call.
         """
-        start_time = time.time()  # The download of a large account can take longer than `max_state_age_s`.
-        state, time_ms = await self._fetch_proof(endpoint, timeout_s, query, min_height, is_latest or min_height == 0)
-        if self._is_recent(time_ms, start_time):
+        state, is_recent = await self._fetch_proof(endpoint, timeout_s, query, min_height, is_latest or min_height == 0)
+        if is_recent:
             return Answer(state)
         height = self._verify_height(await self.transport.fetch_json(endpoint, _LATEST_FINALITY_PATH, timeout_s))
         if height > state.height:
-            state, time_ms = await self._fetch_proof(endpoint, timeout_s, query, height, is_latest=False)
-        if self._is_recent(time_ms, start_time):
+            state, is_recent = await self._fetch_proof(endpoint, timeout_s, query, height, is_latest=False)
+        if is_recent:
             return Answer(state)
         state.is_verified = False
-        claim = f"a state older than max_state_age_s ({self._max_age_s}) by this machine's clock is the latest"
+        claim = (
+            f"a state newer or older than max_state_age_s ({self._max_age_s}) allows by the local clock is the latest"
+        )
         return Answer(state, state.height, claim, is_refutable=True, is_temporary=True)
 
     def _verify_height(self, body: Any) -> int:
         return self.verifier.verify_finality(FINALITY_CODEC.parse_json(body)).height
 
     def _is_recent(self, time_ms: int, local_time: float) -> bool:
-        return local_time - time_ms / 1000 <= self._max_age_s
+        """A block from the future shows a clock by which an old one would seem current."""
+        max_lead_s = max(self._max_age_s, self.transport.genesis.max_clock_skew_ms / 1000)
+        return time_ms / 1000 - time.time() <= max_lead_s and local_time - time_ms / 1000 <= self._max_age_s
 
     async def _fetch_proof(
         self, endpoint: str, timeout_s: float, query: StateQuery, min_height: int, is_latest: bool
-    ) -> tuple[ProvenState, int]:
-        """Also returns the block time of the queried content."""
+    ) -> tuple[ProvenState, bool]:
+        """Also returns whether the queried content is recent, now that it is complete."""
+        start_time = time.time()
         try:
             state = await self._fetch_parts(endpoint, timeout_s, query, min_height, is_latest)
         except ProofError:
@@ -172,7 +178,10 @@ class QueryRunner:
         content = state.read_book_header(query.market) if isinstance(query, records.BookQuery) else state
         if content.height < min_height:
             raise ProofError(f"the proof is of height {content.height}, below min_height {min_height}")
-        return state, content.time_ms
+        download_time_s = 0.0
+        if isinstance(query, records.AccountQuery) and query.include_orders:
+            download_time_s = ORDER_DOWNLOAD_TIME_S * state.count_open_orders(query.key)
+        return state, self._is_recent(content.time_ms, max(start_time, time.time() - download_time_s))
 
     async def _fetch_parts(
         self, endpoint: str, timeout_s: float, query: StateQuery, min_height: int, is_latest: bool

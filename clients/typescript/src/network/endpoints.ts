@@ -61,6 +61,13 @@ export class Endpoints {
     }
   }
 
+  /** Throws UnavailableError for a block from the future, which shows a clock by which an old one would seem current. */
+  checkLocalClock(block: BlockStamp): void {
+    const leadMs = Number(block.timeMs) - Date.now();
+    if (leadMs > Math.max(this.settings.maxProofAgeMs, this.verifier.genesis.maxClockSkewMs))
+      throw new UnavailableError(`the local clock is ${leadMs} ms behind the proof's block, above maxProofAgeMs`);
+  }
+
   recordFailure(url: string, error: unknown): void {
     this.failures.set(url, describeError(error));
     this.urls = [...this.urls.filter((other) => other !== url), url];

@@ -9,12 +9,15 @@ import { fetchBytes, formatUrl, type Parameters } from "../network/http.js";
 import { ProvenState } from "../state/proven-state.js";
 
 const MAX_PART_COUNT = 8192;
+/** The download of an account's open orders may exceed `maxProofAgeMs` by this much for each of them. */
+const ORDER_DOWNLOAD_TIME_MS = 1;
 
 export type Query = AccountQuery | BookQuery | MarketQuery | TotalsQuery;
 
 /**
  * Returns what `evaluate` reads from a current state at or above the highest verified height. If `evaluate` throws,
- * another endpoint is asked. With `isLatest`, the node first polls a quorum for the latest commit.
+ * another endpoint is asked. With `isLatest`, and while no height is verified, the node first polls a quorum for the
+ * latest commit.
  */
 export function fetchState<T>(
   endpoints: Endpoints,
@@ -23,7 +26,7 @@ export function fetchState<T>(
   { isLatest = false, signal: querySignal }: { isLatest?: boolean; signal?: AbortSignal } = {},
 ): Promise<T> {
   const minHeight = endpoints.verifier.head.height;
-  const parameters = { min_height: minHeight, latest: isLatest };
+  const parameters = { min_height: minHeight, latest: isLatest || minHeight === 0n, allow_stalled: !isLatest };
   return endpoints.runHedged(
     async (url, signal) => evaluate(await fetchStateFrom(endpoints, url, query, parameters, signal)),
     querySignal,
@@ -35,23 +38,23 @@ export async function fetchStateFrom(
   endpoints: Endpoints,
   url: string,
   query: Query,
-  parameters: { min_height: bigint; latest: boolean },
+  parameters: { min_height: bigint; latest: boolean; allow_stalled?: boolean },
   signal: AbortSignal,
 ): Promise<ProvenState> {
   const startMs = Date.now();
   const frame = await fetchFrame(url, query, parameters, signal);
   const state = await ProvenState.verifyFrame(endpoints.verifier, frame, url);
-  endpoints.checkFreshness(
-    query.type === "book" ? state.readBook(query.market) : state.block,
-    startMs,
-    parameters.min_height,
-  );
+  const content = query.type === "book" ? state.readBook(query.market) : state.block;
+  endpoints.checkFreshness(content, startMs, parameters.min_height);
   const { partCount } = frame.proof;
   if (partCount > MAX_PART_COUNT) throw new ProofError(`partCount ${partCount} exceeds ${MAX_PART_COUNT}`);
   for (let partIndex = 1; partIndex < partCount; partIndex++) {
     const part = await fetchFrame(url, query, { known_height: state.block.height, part_index: partIndex }, signal);
     state.pages.addPages(part.proof.multiproof);
   }
+  const orderCount = query.type === "account" && query.includeOrders ? state.countOpenOrders(query.key) : 0;
+  endpoints.checkFreshness(content, Date.now() - ORDER_DOWNLOAD_TIME_MS * orderCount);
+  endpoints.checkLocalClock(content);
   return state;
 }
 

@@ -72,6 +72,11 @@ export class ProvenState {
     return id === null ? 0n : this.pages.readRow("accounts", id).lastSequence;
   }
 
+  countOpenOrders(owner: Uint8Array): number {
+    const id = this.findAccountId(owner);
+    return id === null ? 0 : this.pages.readRow("accounts", id).orderCount;
+  }
+
   /** Returns the height of the latest block with an event of the stream. A `market` of null selects all markets. */
   readLastEventHeight(kind: MarketStreamKind, market: number | null): bigint {
     const row = market === null ? this.globals : this.pages.readRow("markets", market);

@@ -8,7 +8,7 @@ import {
   InvalidInputError,
   UnfilledOrderError,
 } from "../../dist/index.js";
-import { openFundedClient } from "./support.js";
+import { endpoints, openClient, openFundedClient, startProxy } from "./support.js";
 
 test("the parent funds, controls and lists a subaccount", async (context) => {
   const parent = await openFundedClient(context);
@@ -45,4 +45,25 @@ test("an isolated position takes its margin, and returns what is left of it", as
   assert.equal((await trader.closeIsolatedPosition(market)).filledQuantity, 10_000n);
   assert.equal((await trader.fetchAccount()).collateral, collateral - 1_000_000n - 2_800_000n);
   assert.equal(await trader.closeIsolatedPosition(market), null);
+});
+
+test("a subaccount's client accepts no state below its parent's verified height", async (context) => {
+  let oldFrame;
+  const proxyUrl = await startProxy(context, (frame) =>
+    frame.type === "state" && frame.query.type === "markets" ? (oldFrame ??= frame) : frame,
+  );
+  const options = { endpoints: [proxyUrl, ...endpoints.slice(1)], maxProofAgeMs: Infinity };
+  const parent = await openFundedClient(context, options);
+  await openClient(context, { ...options, endpoints: [proxyUrl] }).fetchMarket(0);
+  const { height } = await parent.executeActions({ type: "cancel_all" });
+  assert.ok((await parent.openSubaccount(1).fetchMarket(0)).height >= height);
+});
+
+test("a query names a slow local clock", async (context) => {
+  const readTimeMs = Date.now;
+  context.mock.method(Date, "now", () => readTimeMs() - 600_000);
+  await assert.rejects(
+    openClient(context, { queryTimeoutMs: 5000 }).fetchMarket(0),
+    /the local clock is \d+ ms behind/,
+  );
 });
