@@ -551,6 +551,22 @@ paths:
             application/json: {schema: {$ref: '#/components/schemas/BlockResults'}}
             application/octet-stream: {}
         default: {$ref: '#/components/responses/Refused'}
+  /v1/blocks/{height}/headers:
+    get:
+      operationId: getBlockHeaders
+      summary: The header of the last block at or below the height, and its retained predecessors
+      parameters:
+        - {name: height, in: path, required: true, schema: {$ref: '#/components/schemas/u64'}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 4096, default: 4096}}
+        - $ref: '#/components/parameters/min_height'
+        - $ref: '#/components/parameters/latest'
+        - $ref: '#/components/parameters/allow_stalled'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/BlockHeaders'}}
+        default: {$ref: '#/components/responses/Refused'}
   /v1/blocks/{height}/finality:
     get:
       operationId: getBlockFinality
@@ -1656,7 +1672,8 @@ components:
     EpochPage:
       type: object
       additionalProperties: false
-      required: [epoch, epoch_id, root_height, next_sequence, rules_version, signal_count, validators, from, proofs, encoded_blocks]
+      required: [epoch, epoch_id, root_height, next_sequence, rules_version, signal_count, validators, from, proofs, encoded_blocks,
+        history_id]
       properties:
         epoch: {$ref: '#/components/schemas/u64'}
         epoch_id: {$ref: '#/components/schemas/bytes32'}
@@ -1668,6 +1685,7 @@ components:
         from: {$ref: '#/components/schemas/u64'}
         proofs: {type: array, items: {$ref: '#/components/schemas/EpochProof'}}
         encoded_blocks: {type: array, items: {$ref: '#/components/schemas/bytes'}}
+        history_id: {$ref: '#/components/schemas/bytes32'}
     EpochEnd:
       type: object
       additionalProperties: false
@@ -2637,6 +2655,13 @@ components:
         height: {$ref: '#/components/schemas/u64'}
         block: {$ref: '#/components/schemas/BlockContent'}
         batches: {type: array, items: {$ref: '#/components/schemas/BatchContent'}}
+    BlockHeaders:
+      type: object
+      additionalProperties: false
+      required: [height, encoded_headers]
+      properties:
+        height: {$ref: '#/components/schemas/u64'}
+        encoded_headers: {type: array, items: {$ref: '#/components/schemas/bytes'}}
     BlockFinality:
       type: object
       additionalProperties: false
