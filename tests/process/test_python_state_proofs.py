@@ -239,11 +239,15 @@ def test_replayed_proof_is_not_returned(shared_localnet, client, key, is_height_
     assert run_with_proxies(shared_localnet, key, [*proxies, StateProxy()], fetch_value) == expected
 
 
-def test_download_time_does_not_count_as_the_age_of_a_proof(shared_localnet, key):
+def test_download_of_many_orders_may_exceed_the_age_of_a_proof(shared_localnet, client, key):
+    for first_id in range(0, 6000, 250):
+        orders = [furrow.PlaceOrder(4, "buy", 90_000, 1, first_id + index) for index in range(250)]
+        client.execute_actions(*orders).raise_for_rejection()
+
     class SlowProxy(StateProxy):
         async def handle_query(self, request):
             response = await super().handle_query(request)
-            await asyncio.sleep(3 if "/proofs/" in request.path else 0)
+            await asyncio.sleep(3 if "part_index=1" in request.query_string else 0)
             return response
 
     fetch_orders = furrow.Client.fetch_open_orders
