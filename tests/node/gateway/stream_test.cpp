@@ -245,6 +245,17 @@ TEST_F(StreamTest, EndsWithTheCursorInsteadOfSkippingMissingHistory) {
   EXPECT_EQ(ended.from_height, Height{1});
 }
 
+TEST_F(StreamTest, EndsWithATemporaryCodeWhileTheHistoryIsBackfilled) {
+  subscribe_client({account_stream});
+  validator.deliver_message(SyncStatus{.is_syncing = false, .is_backfilling = true});
+  validator.append_block({{{}, {make_placed(kTrader, 1)}}});
+  validator.prune_history_below(Height{2});
+  validator.announce_restored_state();
+  const auto ended = client.receive_frame<UnsubscribedFrame>();
+  EXPECT_EQ(ended.code, ErrorCode::syncing);
+  EXPECT_EQ(ended.from_height, Height{1});
+}
+
 TEST_F(StreamTest, StopsAfterUnsubscribe) {
   subscribe_client({account_stream});
   client.send_frame(UnsubscribeFrame{account_stream});

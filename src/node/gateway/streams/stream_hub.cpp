@@ -37,7 +37,10 @@ StreamHub::StreamHub(Environment& environment, QueryBarrier& barrier, PendingBlo
                }},
       scanner_{environment, [this](const SharedSubscription& subscription, const std::optional<Error>& error) {
                  if (!error) return finish_scan(subscription);
-                 end_subscription(subscription, make_refusal(ErrorCode::history_unavailable, error->message));
+                 // Clients take `history_unavailable` as final, so it is not for a block that may still arrive.
+                 const bool is_incomplete = environment_.sync.is_syncing || environment_.sync.is_backfilling;
+                 const ErrorCode code = is_incomplete ? ErrorCode::syncing : ErrorCode::history_unavailable;
+                 end_subscription(subscription, make_refusal(code, error->message));
                }} {
   environment.listener_share->publish_usage(
       Resource::subscriptions, environment.context.metrics.get_gauge("gateway_subscriptions", "Open subscriptions."));
