@@ -13,7 +13,7 @@ from tools.checker.market_data import summarize_market_data
 from tools.checker.proofs import Chain
 from tools.checker.replay import summarize_chain
 
-BRACKET_MARKET, COMMAND_MARKET, LIMIT_MARKET, TRADE_KEY_MARKET = range(4)
+BRACKET_MARKET, COMMAND_MARKET, LIMIT_MARKET, TRADE_KEY_MARKET, STATUS_MARKET = range(5)
 
 
 def publish_price(localnet, client, market, price):
@@ -55,6 +55,19 @@ def test_stop_loss_of_an_entry_closes_the_position_without_its_client(shared_loc
     assert client.fetch_order_status(1, **key).status == "filled"
     events = (event for update in client.stream_account(**key) for event in update.events)
     assert next(event for event in events if isinstance(event, furrow.TriggerOrderFired)).rejection is None
+
+
+def test_status_of_a_fired_order_is_proven_wherever_a_page_ends(shared_localnet, client, unused_keys):
+    market, traders = client.get_market(STATUS_MARKET), [unused_keys.pop() for _ in range(8)]
+    bids = [market.make_order("buy", "985", "0.7") for _ in range(2 * len(traders))]
+    client.execute_actions(market.make_order("sell", "1000", len(traders)), *bids).raise_for_rejection()
+    for trader in traders:
+        exits = [market.make_exit("stop_loss", "990", client_order_id=7), market.make_exit("take_profit", "1100")]
+        client.execute_market_order(market, "buy", "1", exits=exits, key=trader)
+    publish_price(shared_localnet, client, market, "989")
+    keys = [trader.public_key for trader in traders]
+    wait_until(lambda: not any(client.fetch_account(key).positions for key in keys), "the positions are closed")
+    assert [client.fetch_order_status(7, key).status for key in keys] == ["filled"] * len(traders)
 
 
 def test_fired_limit_order_rests_under_its_id_and_one_without_margin_is_rejected(shared_localnet, client):

@@ -20,10 +20,19 @@ Result<ClosedOrder> read_closed_order(ResultsReader& reader, OrderId order_id, H
     if (!*block) return make_error("no event in the history closes the order with order_id {}", order_id);
     const ProvenResults& results = **block;
     OrderTrace trace{order_id};
+    std::optional<std::uint32_t> fill_page_index;  // Of the order's last fill as a taker.
     for_each_event(results.results->pages, [&](const exchange::Event& event, std::uint32_t page_index) {
+      if (const auto* const fill = std::get_if<exchange::Fill>(&event);
+          fill != nullptr && fill->taker.order_id == order_id)
+        fill_page_index = page_index;
       if (!trace.apply_event(event, results.header) || order) return;
       order.emplace(trace.get_closed_order().value()).proof = {results.finality,
                                                                {make_page_proof(*results.results, page_index)}};
+      // That fill proves the status. A fired order's events belong to no request, so a page can end between them.
+      if (fill_page_index.value_or(page_index) != page_index) {
+        auto& pages = order->proof->pages;
+        pages.insert(pages.begin(), make_page_proof(*results.results, *fill_page_index));
+      }
     });
     cancelled_lots += trace.get_cancelled_lots();
     if (!order || !trace.get_total_quantity()) continue;
