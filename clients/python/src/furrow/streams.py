@@ -10,6 +10,7 @@ from furrow import frames
 from furrow.errors import InvalidInputError, ProofError, ProtocolError, StreamError, check_type
 from furrow.events import Event, Fill, MarketStreamKind, Receipt, WithdrawalRecorded
 from furrow.height_search import StartTime, find_retained_height
+from furrow.limit_scale import LimitScale
 from furrow.market_events import select_market_events
 from furrow.monitor import PROBE_INTERVAL_S
 from furrow.proof_records import AccountQuery, ExecutionHeader, MarketQuery, StateQuery, TotalsQuery
@@ -18,12 +19,14 @@ from furrow.proven_state import ProvenState
 from furrow.query_results import Account
 from furrow.results import PendingEvents, Retraction
 from furrow.sequences import get_sequence
-from furrow.stream_progress import ChannelProgress
+from furrow.stream_progress import MIN_CATCH_UP_RATIO, ChannelProgress
 from furrow.stream_reader import compute_age_s
-from furrow.subscription import CursorError, StreamContext, Subscription
+from furrow.subscription import CursorError, ResubscribeError, StreamContext, Subscription
 from furrow.transport import HistoryUnavailableError
 
 MAX_PENDING_BLOCKS = 1024
+# The timeout for the events that a proof of the state counts.
+MAX_EVENT_WAIT_S = 4.0
 MAX_HEIGHT = (1 << 63) - 1
 # A cursor is beyond the chain if this many probes find a recent head below it.
 MAX_CURSOR_PROBE_COUNT = 8
@@ -94,6 +97,12 @@ class _EventSubscription(Subscription[StreamUpdate]):
         self._has_state = asyncio.Event()
         self._event_progress: ChannelProgress | None = None
         self._awaited_state: ProvenState | None = None  # The oldest one that counts events which have not arrived.
+        self._awaited_s = 0.0  # How long that has lasted, since the last update that gained on the chain.
+        self._gain_time_ms = 0  # The block time of that update.
+        # A cursor, and the height below which an endpoint has claimed that no event follows it. The next endpoint
+        # continues there, so a long search of the history survives a change of endpoint.
+        self._claimed_start: tuple[Cursor, int] | None = None
+        self._wait_scale = LimitScale(context.transport.agreement_count)  # Of MAX_EVENT_WAIT_S.
 
     @abstractmethod
     def get_start_height(self) -> int:
@@ -126,11 +135,35 @@ class _EventSubscription(Subscription[StreamUpdate]):
     async def open_channels(self, endpoint: str) -> None:
         self.open_state_channel(self._query, self.handle_state)
         await self._has_state.wait()
-        height = self.get_start_height()
+        height = self._find_claimed_height() or self.get_start_height()
         if self._cursor == self._skipping_cursor:  # The next event shows whether the pruned heights had any.
             height = await find_retained_height(self._transport, endpoint, height, self._verifier.highest_height)
         request = frames.SubscribeFrame(self._stream, height, self._include_pending, send_proofs=True)
         self._event_progress = self.open_channel(request, self._handle_frame)
+
+    def check_updates(self) -> None:
+        """Empty frames prove nothing, so however fast they advance, the events that a state counts have a timeout."""
+        if self._awaited_state is None or self._event_progress is None:
+            return
+        self._awaited_s += PROBE_INTERVAL_S
+        scale = max(self._wait_scale.get_scale(), self._progress_checker.timeout_scale.get_scale())
+        has_standby = len(self._transport.endpoints) - len(self._cursor_errors.keys() - {self.endpoint}) > 1
+        if self._awaited_s < scale * MAX_EVENT_WAIT_S or not has_standby:
+            return
+        height = self._event_progress.next_height or 0
+        if self.can_prove_completeness() and height > (self._find_claimed_height() or self.get_start_height()):
+            self._claimed_start, self._cursor_deadline = (self._cursor, height), None
+        raise TimeoutError(f"the events up to height {self._awaited_state.height} are {self._awaited_s} s late")
+
+    def classify_failure(self, endpoint: str, error: Exception) -> Exception:
+        if not isinstance(error, CursorError) or self._find_claimed_height() is None:
+            return error
+        self._claimed_start = None
+        self._wait_scale.record_excess(endpoint, self._wait_scale.get_scale())
+        return ResubscribeError("an earlier endpoint may have omitted the event")
+
+    def _find_claimed_height(self) -> int | None:
+        return self._claimed_start[1] if self._claimed_start and self._claimed_start[0] == self._cursor else None
 
     def enable_skipping(self) -> bool:
         is_pruned = HistoryUnavailableError in map(type, self._cursor_errors.values())
@@ -142,6 +175,7 @@ class _EventSubscription(Subscription[StreamUpdate]):
     def handle_disconnect(self) -> None:
         self._has_state.clear()
         self._event_progress = self._awaited_state = None
+        self._awaited_s = 0.0
         block_ids, self._pending_heights = self._pending_heights, {}
         for block_id in block_ids:
             self.add_update(Retraction(block_id), len(block_id))
@@ -165,7 +199,7 @@ class _EventSubscription(Subscription[StreamUpdate]):
 
     def _check_awaited_state(self) -> None:
         if (state := self._awaited_state) is None or self.has_all_events(state):
-            self._awaited_state = None
+            self._awaited_state, self._awaited_s = None, 0.0
         elif self._event_progress is not None and (self._event_progress.next_height or 0) > state.height:
             raise CursorError(f"an event after {self._cursor} and up to height {state.height} was omitted")
 
@@ -174,6 +208,8 @@ class _EventSubscription(Subscription[StreamUpdate]):
         pending = self._pending_heights.items()
         self._pending_heights = {block_id: height for block_id, height in pending if height > update.height}
         self._cursor, self._yielded_height = update.cursor, update.height
+        if update.time_ms - self._gain_time_ms >= MIN_CATCH_UP_RATIO * 1000 * self._awaited_s:
+            self._gain_time_ms, self._awaited_s = update.time_ms, 0.0
         self.record_progress()
         self.add_update(update, size_bytes)
 

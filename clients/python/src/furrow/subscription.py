@@ -96,6 +96,14 @@ class Subscription(ABC, Generic[T]):
         """Drops whatever rests on the last validator's claims."""
         return
 
+    def check_updates(self) -> None:
+        """Called once per PROBE_INTERVAL_S. Raises TimeoutError to use another endpoint."""
+        return
+
+    def classify_failure(self, _endpoint: str, error: Exception) -> Exception:
+        """Returns the cause that counts for the end of an attempt."""
+        return error
+
     async def wait_for_current_height(self) -> int:
         """Retries without a limit."""
         while True:
@@ -198,7 +206,7 @@ class Subscription(ABC, Generic[T]):
                     channel, (connection, _) = self._channels.popitem()
                     connection.remove_channel(channel)
             self.handle_disconnect()
-            self._handle_failure(endpoint, error, is_recorded)
+            self._handle_failure(endpoint, self.classify_failure(endpoint, error), is_recorded)
 
     async def _run_attempt(self, endpoint: str) -> Exception:
         """Returns the cause that ends the channels at `endpoint`."""
@@ -225,6 +233,7 @@ class Subscription(ABC, Generic[T]):
         try:
             for channel in channels:
                 self._progress_checker.check_channel(endpoint, channel)
+            self.check_updates()
         except TimeoutError as error:
             return self._end_attempt(error)
         if all(channel.is_current for channel in channels):
