@@ -8,29 +8,38 @@ import { type IntegerType, resolveType, type ValueOf } from "./types.js";
 
 type Decoder = (reader: ByteReader) => unknown;
 
+/** In all lists of one value. An element can take a hundred times its encoded size, before anything is verified. */
+const MAX_ELEMENT_COUNT = 1 << 21;
+let remainingElementCount = 0;
+
 const decoders = new Map<string, Decoder>();
 const textDecoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
 
 /** The byte strings in the result are views of `bytes`. */
 export function decodeValue<T extends string>(type: T, bytes: Uint8Array): ValueOf<T> {
+  remainingElementCount = MAX_ELEMENT_COUNT;
+  return decodeWholeValue(type, bytes) as ValueOf<T>;
+}
+
+function decodeWholeValue(type: string, bytes: Uint8Array): unknown {
   const reader = new ByteReader(bytes);
   const value = getDecoder(type)(reader);
   if (reader.remainingCount > 0) throw new ProtocolError(`${reader.remainingCount} bytes follow the ${type}`);
-  return value as ValueOf<T>;
+  return value;
 }
 
 /** Decodes one value, and leaves `reader` after it. */
 export function readValue<T extends string>(type: T, reader: ByteReader): ValueOf<T> {
+  remainingElementCount = MAX_ELEMENT_COUNT;
   return getDecoder(type)(reader) as ValueOf<T>;
 }
 
 /** Decodes a concatenation of values that has no count. */
 export function decodeValues<T extends string>(type: T, bytes: Uint8Array): ValueOf<T>[] {
   const reader = new ByteReader(bytes);
-  const decoder = getDecoder(type);
   const values = [];
-  while (reader.remainingCount > 0) values.push(decoder(reader));
-  return values as ValueOf<T>[];
+  while (reader.remainingCount > 0) values.push(readValue(type, reader));
+  return values;
 }
 
 function getDecoder(type: string): Decoder {
@@ -94,6 +103,8 @@ function readString(reader: ByteReader): string {
 }
 
 function readElements(reader: ByteReader, decoder: Decoder, count: number): unknown[] {
+  remainingElementCount -= count;
+  if (remainingElementCount < 0) throw new ProtocolError(`a value has more than ${MAX_ELEMENT_COUNT} list elements`);
   const elements = [];
   while (elements.length < count) elements.push(decoder(reader));
   return elements;
@@ -124,6 +135,6 @@ function createVariantDecoder(name: string, { alternatives, firstDelimitedIndex 
       return { type: "unknown", index, accounts, encodedFields };
     }
     if (stampCount !== countStampFields(record)) throw new ProtocolError(`${record} cannot have ${stampCount} stamps`);
-    return decodeValue(record, encodedFields);
+    return decodeWholeValue(record, encodedFields);
   };
 }

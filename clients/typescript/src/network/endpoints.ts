@@ -3,6 +3,7 @@ import type { BlockStamp, ProofVerifier } from "../chain/verifier.js";
 import { describeError, describeValue, InvalidInputError, UnavailableError } from "../errors.js";
 import type { Settings } from "../settings.js";
 import { addAbortListener, createChildController } from "./abort.js";
+import { chunkListeners } from "./http.js";
 
 /** The minimum interval between two attempts at one endpoint, and the wait before further endpoints are asked. */
 export const RETRY_DELAY_MS = 250;
@@ -85,7 +86,9 @@ export class Endpoints {
    * Returns the first result of `attempt`, which must throw for a false or stale answer.
    *
    * A failed attempt is replaced at once. Each RETRY_DELAY_MS without a result doubles the concurrent attempts, so a
-   * third of silent endpoints costs a logarithmic time. The signal of each attempt but the successful one is aborted.
+   * third of silent endpoints costs a logarithmic time. Copies would slow down an answer that is arriving, so such
+   * answers get half of `failoverTimeoutMs` for each concurrent attempt first. The signal of each attempt but the
+   * successful one is aborted.
    */
   async runHedged<T>(attempt: (url: string, signal: AbortSignal) => Promise<T>, signal?: AbortSignal): Promise<T> {
     const { queryTimeoutMs, failoverTimeoutMs } = this.settings;
@@ -95,10 +98,13 @@ export class Endpoints {
     const recentlyFailed = new Set<string>();
     const deadlineMs = performance.now() + queryTimeoutMs;
     let concurrency = 1;
+    let isReceiving = false;
+    let receivingMs = 0;
     let resolveResult: (result: T) => void;
 
     const runAttempt = async (url: string) => {
       const controller = new AbortController();
+      chunkListeners.set(controller.signal, () => (isReceiving = true));
       const attemptCount = attemptCounts.get(url) ?? 0;
       attemptCounts.set(url, attemptCount + 1);
       // A large answer on a slow link needs a longer timeout.
@@ -115,6 +121,7 @@ export class Endpoints {
         controller.abort(error);
         if (scope.signal.aborted) return;
         running.delete(url);
+        isReceiving &&= running.size > 0;
         recentlyFailed.add(url);
         this.recordFailure(url, error);
         startAttempts();
@@ -125,7 +132,12 @@ export class Endpoints {
       for (const url of candidates.slice(0, concurrency - running.size)) void runAttempt(url);
     };
     const timer = setInterval(() => {
-      concurrency = Math.min(2 * concurrency, this.urls.length);
+      receivingMs += RETRY_DELAY_MS;
+      if (!isReceiving || receivingMs >= (concurrency * failoverTimeoutMs) / 2) {
+        concurrency = Math.min(2 * concurrency, this.urls.length);
+        receivingMs = 0;
+      }
+      isReceiving = false;
       recentlyFailed.clear();
       for (const entry of running.values()) {
         if (performance.now() > entry.deadlineMs) entry.controller.abort(new UnavailableError("timeout of the answer"));

@@ -5,6 +5,12 @@ import { convertJson, type Parsed, parseJsonText, type Shape } from "../encoding
 import { describeValue, ProtocolError, UnavailableError } from "../errors.js";
 
 const MAX_RESPONSE_BYTES = 64 << 20;
+/** A parsed JSON value takes many times its text. Each one follows one of JSON_SEPARATORS. */
+const MAX_JSON_VALUE_COUNT = 1 << 22;
+const JSON_SEPARATORS = new TextEncoder().encode(",[{");
+
+/** The requests that use one of these signals call its listener for each part of a body. */
+export const chunkListeners = new WeakMap<AbortSignal, () => void>();
 
 export type Parameters = Record<string, string | number | bigint | boolean | undefined>;
 
@@ -28,7 +34,7 @@ export function formatUrl(endpoint: string, path: string, parameters: Parameters
 
 export async function fetchBytes(url: string, signal: AbortSignal): Promise<Uint8Array> {
   const response = await fetch(url, { signal, redirect: "error", credentials: "omit", cache: "no-store" });
-  const body = await readBody(response);
+  const body = await readBody(response, chunkListeners.get(signal));
   if (response.ok) return body;
   if (!response.headers.get("content-type")?.includes("json"))
     throw new ProtocolError(`HTTP status ${response.status}`);
@@ -41,14 +47,20 @@ export async function fetchJson<S extends Shape>(shape: S, url: string, signal: 
 }
 
 function parseBody<S extends Shape>(shape: S, body: Uint8Array): Parsed<S> {
+  if (body.length > MAX_JSON_VALUE_COUNT) {
+    const valueCount = body.reduce((count, byte) => count + Number(JSON_SEPARATORS.includes(byte)), 0);
+    if (valueCount > MAX_JSON_VALUE_COUNT)
+      throw new ProtocolError(`the response has over ${MAX_JSON_VALUE_COUNT} JSON values`);
+  }
   return convertJson(shape, parseJsonText(new TextDecoder().decode(body)));
 }
 
-async function readBody(response: Response): Promise<Uint8Array> {
+async function readBody(response: Response, onChunk: (() => void) | undefined): Promise<Uint8Array> {
   const reader = response.body?.getReader();
   const writer = new ByteWriter();
   let byteCount = 0;
   for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
+    onChunk?.();
     byteCount += chunk.value.length;
     if (byteCount > MAX_RESPONSE_BYTES) throw new ProtocolError(`the response exceeds ${MAX_RESPONSE_BYTES} bytes`);
     writer.writeBytes(chunk.value);

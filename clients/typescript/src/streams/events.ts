@@ -60,6 +60,8 @@ class EventReader<E> {
   /** The oldest current state of this connection that counts events which have not arrived. */
   private awaitedState: ProvenState | null = null;
   private auditedHeight = 0n;
+  /** A proof whose further parts are the next `state` frames. */
+  private partialState: ProvenState | null = null;
 
   constructor(
     private readonly endpoints: Endpoints,
@@ -69,7 +71,7 @@ class EventReader<E> {
   ) {}
 
   async *readUpdates(connection: StreamConnection): EventStream<E> {
-    this.claimedHeight = this.awaitedState = null;
+    this.claimedHeight = this.awaitedState = this.partialState = null;
     connection.subscribeStream({ type: "state", query: this.source.query, intervalMs: AUDIT_INTERVAL_MS });
     try {
       for (;;) {
@@ -103,8 +105,20 @@ class EventReader<E> {
     return null;
   }
 
+  /** Returns the state after its last part. */
+  private async addStatePart(url: string, frame: StateFrame): Promise<ProvenState | null> {
+    const { partIndex, partCount, multiproof } = frame.proof;
+    const state =
+      partIndex === 0 ? await ProvenState.verifyFrame(this.endpoints.verifier, frame, url) : this.partialState;
+    if (!state) throw new ProofError(`part ${partIndex} of a proof precedes its first part`);
+    if (partIndex > 0) state.pages.addPages(multiproof);
+    this.partialState = partIndex + 1 < partCount ? state : null;
+    return this.partialState ? null : state;
+  }
+
   private async verifyState(connection: StreamConnection, frame: StateFrame): Promise<CommittedUpdate<E> | null> {
-    const state = await ProvenState.verifyFrame(this.endpoints.verifier, frame, connection.url);
+    const state = await this.addStatePart(connection.url, frame);
+    if (!state) return null;
     const { height } = state.block;
     const isNew = height > this.auditedHeight && this.endpoints.isCurrent(state.block, connection.arrivalTimeMs);
     if (isNew) this.awaitedState ??= state;

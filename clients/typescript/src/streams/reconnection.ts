@@ -20,9 +20,10 @@ export class StreamConnection extends Connection {
     url: string,
     signal: AbortSignal,
     private readonly timeoutMs: number,
+    initialTimeoutFactor: number,
   ) {
     super(url, signal);
-    this.deadlineMs = performance.now() + timeoutMs;
+    this.deadlineMs = performance.now() + initialTimeoutFactor * timeoutMs;
   }
 
   subscribeStream(stream: Stream, fromHeight: bigint | null = null, sendPendingResults = false): void {
@@ -61,7 +62,8 @@ function isPermanent(error: unknown): boolean {
 /**
  * Yields the updates of `readUpdates` on one connection after another, until `signal` is aborted or the client closes.
  *
- * It retries without a limit, unless every endpoint has failed since the stream was current, and a correct one permanently.
+ * It retries without a limit, unless every endpoint has failed permanently since the last update. If only f + 1 have, the
+ * others get `queryTimeoutMs`, because one of them may be an archive.
  */
 export async function* followEndpoints<U>(
   endpoints: Endpoints,
@@ -72,11 +74,16 @@ export async function* followEndpoints<U>(
   const isStopped = () => scope.signal.aborted;
   const failures = new Map<string, unknown>();
   let timeoutFactor = 1;
+  let finalTimeMs = Infinity;
   try {
     while (!isStopped()) {
       const url = endpoints.urls.find((candidate) => !failures.has(candidate));
       if (url === undefined) {
-        if ([...failures.values()].filter(isPermanent).length >= Math.min(failures.size, endpoints.confirmationCount)) {
+        const permanentCount = [...failures.values()].filter(isPermanent).length;
+        if (permanentCount < endpoints.confirmationCount) finalTimeMs = Infinity;
+        else finalTimeMs = Math.min(finalTimeMs, performance.now() + endpoints.settings.queryTimeoutMs);
+        if (permanentCount === failures.size || performance.now() >= finalTimeMs) {
+          for (const [failedUrl, error] of failures) endpoints.recordFailure(failedUrl, error); // A probe clears them.
           throw new UnavailableError(`no endpoint continues the stream at its cursor; ${endpoints.describeFailures()}`);
         }
         failures.clear();
@@ -85,10 +92,12 @@ export async function* followEndpoints<U>(
         await waitForDelay(RETRY_DELAY_MS, scope.signal);
         continue;
       }
-      const timeoutMs = timeoutFactor * (AUDIT_INTERVAL_MS + endpoints.settings.failoverTimeoutMs);
-      const connection = new StreamConnection(url, scope.signal, timeoutMs);
+      const timeoutMs = AUDIT_INTERVAL_MS + endpoints.settings.failoverTimeoutMs;
+      const connection = new StreamConnection(url, scope.signal, timeoutMs, timeoutFactor);
       try {
         for await (const update of readUpdates(connection)) {
+          finalTimeMs = Infinity;
+          failures.clear();
           const startMs = performance.now();
           yield update;
           connection.extendDeadline(performance.now() - startMs); // The reader's own time is not the endpoint's fault.
