@@ -91,6 +91,13 @@ def key_file(shared_localnet, tmp_path):
 
 
 @pytest.fixture
+def key_file_client(shared_localnet, key_file):
+    endpoints, genesis_file = list_endpoints(shared_localnet), shared_localnet.genesis_file
+    with furrow.BlockingClient(endpoints, genesis_file, furrow.load_key(key_file)) as client:
+        yield client
+
+
+@pytest.fixture
 def offset_files(shared_localnet, tmp_path, monkeypatch):
     """Preloads data/system_faults.c into later commands, not the validators. Returns its files by clock name."""
     for name, value in build_preload_environment(tmp_path).items():

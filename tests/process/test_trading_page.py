@@ -1,6 +1,5 @@
 """Uses the trading page in headless Chromium, from a node and from the disk."""
 
-import contextlib
 import json
 import os
 import re
@@ -10,8 +9,6 @@ from decimal import Decimal
 from pathlib import Path
 
 import pytest
-from selenium.common.exceptions import ElementClickInterceptedException, StaleElementReferenceException
-from selenium.webdriver.support.select import Select
 
 import furrow
 from browser_support import (
@@ -26,68 +23,21 @@ from browser_support import (
 from governance import Operators
 from localnet import FURROW_BINARY, REPOSITORY_DIRECTORY, TIMEOUT_S, wait_until
 from python_client_support import EXAMPLE_ENVIRONMENT, list_endpoints, make_trade
+from trading_page_support import (
+    click_element,
+    connect_account,
+    look_up,
+    open_trading_page,
+    read_table,
+    submit_form,
+    withdraw_collateral,
+)
 
 DISK_PAGE_URL = (Path(FURROW_BINARY).resolve().parent / "web/trade.html").as_uri()
 
 
-def click_element(browser, selector):
-    def try_click():
-        # A redraw can move or replace the element between the driver's steps. It has then not been clicked.
-        with contextlib.suppress(ElementClickInterceptedException, StaleElementReferenceException):
-            browser.find_element("css selector", selector).click()
-            return True
-
-    wait_for_element(browser, selector)
-    wait_until(try_click, f"{selector} can be clicked")
-
-
-def submit_form(browser, name, **fields):
-    """A field is a text, a path of a file, a value of a radio group or a list, or True for a check box."""
-    for field_name, value in fields.items():
-        selector = f"#{name}-form [name={field_name}]"
-        field = browser.find_element("css selector", selector)
-        if field.get_attribute("type") == "radio":
-            click_element(browser, f"#{name}-form label:has([name={field_name}][value={value}])")
-        elif field.tag_name == "select":
-            Select(field).select_by_value(value)
-        elif value is True:
-            field.click()
-        else:
-            field.clear()
-            field.send_keys(str(value))
-    click_element(browser, f"#{name}-form .primary")
-
-
-def open_trading_page(browser, url, width=1400):
-    """Opens it without the settings and keys of earlier tests."""
-    open_page(browser, url.replace("trade.html", "icon.svg"), width)
-    browser.execute_script("localStorage.clear()")
-    open_page(browser, url, width)
-
-
-def connect_account(browser, **fields):
-    wait_for_element(browser, "#condition.healthy")
-    click_element(browser, "#open-account")
-    submit_form(browser, "account", **fields)
-    wait_for_element(browser, "#account dt", "Equity")
-
-
-def read_table(browser, tab):
-    """Returns the rows of a tab, each by the names of its columns."""
-    click_element(browser, f"[data-tab='{tab}']")
-    wait_until(lambda: read_texts(browser, "#portfolio-note") != ["Loading…"], f"the tab {tab} has loaded")
-    script = "return [...document.querySelectorAll('#portfolio tr')].map((r) => [...r.cells].map((c) => c.textContent))"
-    names, *rows = browser.execute_script(script) or [[]]
-    return [dict(zip(names, row, strict=True)) for row in rows]
-
-
 def parse_amount(text):
     return Decimal(text.replace("−", "-").replace(",", ""))
-
-
-def look_up(browser, kind, query, expected_text):
-    submit_form(browser, "lookup", kind=kind, query=query)
-    wait_for_element(browser, "#lookup-result, #lookup-error", expected_text)
 
 
 def read_documented_commands(localnet, directory):
@@ -128,8 +78,9 @@ def test_new_user_is_stopped_out_while_the_browser_is_closed_and_withdraws(local
         assert read_table(browser, "Positions") == read_table(browser, "Orders") == []
         assert "fired" in [row["Status"] for row in read_table(browser, "Trigger history")]
         click_element(browser, "#open-withdrawal")
-        submit_form(browser, "withdrawal", amount="9000", destination=MARKUP, ownerFile=key_file)
-        wait_for_element(browser, "#last-activity:has(.healthy)", f"Withdraw 9,000.00 to {MARKUP}")
+        withdraw_collateral(browser, amount="9000", destination=MARKUP, format="text", ownerFile=key_file)
+        wait_for_element(browser, "#withdrawal-outcome:has(.healthy)", f'Withdraw 9,000.00 to the text "{MARKUP}"')
+        click_element(browser, "#withdrawal-form [data-close]")
         ledger = [(row["Kind"], parse_amount(row["Amount"])) for row in read_table(browser, "Ledger")]
         assert {("deposit", 10_000), ("realized profit", Decimal("-25.5")), ("withdrawal 1", -9000)} < set(ledger)
         collateral = sum(amount for _, amount in ledger).quantize(Decimal("0.01"), "ROUND_DOWN")

@@ -41,10 +41,29 @@ function updateNode(node: ChildNode, model: ChildNode): void {
   updateChildren(node, [...model.childNodes]);
 }
 
+function getKey(node: Node | undefined): string | undefined {
+  return node instanceof HTMLElement ? node.dataset.key : undefined;
+}
+
+/** A node with the attribute `data-key` is reused only for a model with the same key, and any other by its index. */
 function updateChildren(parent: Element, models: ChildNode[]): void {
-  const nodes = [...parent.childNodes];
-  nodes.forEach((node, index) => (models[index] ? updateNode(node, models[index]) : node.remove()));
-  parent.append(...models.slice(nodes.length));
+  const modelKeys = new Set(models.map(getKey));
+  const nodesByKey = new Map<string, ChildNode>();
+  for (const node of [...parent.childNodes]) {
+    const key = getKey(node);
+    if (!modelKeys.has(key)) node.remove();
+    else if (key !== undefined) nodesByKey.set(key, node);
+  }
+  let next = parent.firstChild;
+  for (const model of models) {
+    const key = getKey(model);
+    const node = key === getKey(next ?? undefined) ? next : key === undefined ? null : nodesByKey.get(key);
+    if (node && node === next) next = node.nextSibling;
+    else parent.insertBefore(node ?? model, next);
+    if (node) updateNode(node, model);
+  }
+  while (next?.nextSibling) next.nextSibling.remove();
+  next?.remove();
 }
 
 function isSelected(node: Node): boolean {

@@ -18,10 +18,11 @@ export class AccountData {
   private hasUpdate = true;
   private wakeRefresh: (() => void) | undefined;
 
-  /** `onEvents` gets each committed block's events of the account. */
+  /** `onEvents` gets each committed block's events of the account, and `onAccount` each proven state. */
   constructor(
     private readonly client: Client,
     private readonly onEvents: (events: Event[], height: bigint) => void,
+    private readonly onAccount: (account: Account | null) => void,
   ) {
     this.events = new Feed(() => this.followEvents());
     this.portfolio = new Feed(() => this.followPortfolio());
@@ -61,6 +62,7 @@ export class AccountData {
         );
         orderSequence = account.lastSequence;
       }
+      this.onAccount(account);
       yield { account, orders };
       await new Promise((resolve) => setTimeout(resolve, MIN_REFRESH_INTERVAL_MS));
       await this.waitForUpdate();

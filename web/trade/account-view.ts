@@ -1,24 +1,19 @@
-/** The account's figures, and the dialogs that need its owner key. */
+/** The account's figures, and the dialog that connects it. */
 
 import { type Child, getElement, setContent, setNotice } from "../common/dom.js";
 import type { AccountData } from "./account-data.js";
-import { trackRequest } from "./activity.js";
 import {
   type Account,
-  type Action,
-  areBytesEqual,
   bytesToHex,
   checkResult,
-  Client,
+  type Client,
   type ClientOptions,
   hexToBytes,
   InvalidInputError,
-  type Key,
-  parseDestination,
-  type Result,
 } from "./client.js";
-import { createFigures, createSigned, formatAmount, formatRoundedAmount } from "./figures.js";
+import { createFigures, createSigned, formatRoundedAmount } from "./figures.js";
 import { Form } from "./forms.js";
+import { executeAsOwner, hasTradeKey, type Signer } from "./signer.js";
 import { type Credentials, deleteCredentials, IS_SERVED, saveOwner } from "./storage.js";
 
 const UNLIMITED_LOSS_PPM = 1_000_000;
@@ -46,15 +41,15 @@ export function describeAccount(client: Client, account: Account): Record<string
 
 export class AccountView {
   private readonly accountForm = new Form("account");
-  private readonly withdrawalForm = new Form("withdrawal");
 
   constructor(
     private readonly options: ClientOptions,
     private readonly client: Client,
     private readonly credentials: Credentials,
     private readonly data: AccountData | null,
+    private readonly signer: Signer,
   ) {
-    const { accountForm, withdrawalForm } = this;
+    const { accountForm } = this;
     for (const warning of document.querySelectorAll<HTMLElement>("[data-served]")) warning.hidden = !IS_SERVED;
     setContent(
       "authorize-command",
@@ -68,23 +63,12 @@ export class AccountView {
       location.reload();
     };
     getElement("open-account").onclick = () => accountForm.openDialog();
-    getElement("open-withdrawal").onclick = () => withdrawalForm.openDialog();
-    accountForm.handleSubmit(() => this.connectAccount());
-    withdrawalForm.handleSubmit(() => this.withdrawCollateral());
-  }
-
-  /** Returns why the trade key cannot sign, or "". */
-  describeBlocker(): string {
-    const portfolio = this.data?.portfolio.value;
-    if (!this.data) return "Connect an account to trade.";
-    if (!portfolio) return "The account is being loaded.";
-    if (!portfolio.account) return "This owner key has no account. Deposit collateral first.";
-    return this.isAuthorized(portfolio.account) ? "" : "This browser's trade key is not authorized. See Keys.";
+    accountForm.handleSubmit((signal) => this.connectAccount(signal));
   }
 
   showAccount(): void {
     const account = this.data?.portfolio.value?.account;
-    setNotice("account-notice", this.describeBlocker());
+    setNotice("account-notice", this.signer.describeBlocker());
     setContent(
       "account",
       ...(account ? createFigures({ "Account id": String(account.id), ...describeAccount(this.client, account) }) : []),
@@ -92,50 +76,18 @@ export class AccountView {
     getElement("open-withdrawal").hidden = !account;
   }
 
-  private isAuthorized(account: Account): boolean {
-    return account.tradeKeys.some((key) => areBytesEqual(key, this.credentials.tradeKey.publicKey));
-  }
-
-  private async executeAsOwner(key: Key, action: Action): Promise<Result> {
-    const ownerClient = new Client({ ...this.options, key });
-    try {
-      return await ownerClient.executeActions(action);
-    } finally {
-      ownerClient.close();
-    }
-  }
-
-  private async connectAccount(): Promise<void> {
+  private async connectAccount(signal: AbortSignal): Promise<void> {
     const ownerKey = await this.accountForm.takeKeyFile("ownerFile");
     const owner = ownerKey?.publicKey ?? parsePublicKey(this.accountForm.readText("owner"));
     const account = await this.client.fetchAccount(owner);
     if (!account) throw new InvalidInputError(`The key ${bytesToHex(owner)} has no account. Deposit collateral first.`);
-    if (ownerKey && !this.isAuthorized(account)) {
-      checkResult(
-        await this.executeAsOwner(ownerKey, { type: "add_trade_key", tradeKey: this.credentials.tradeKey.publicKey }),
-      );
+    signal.throwIfAborted();
+    if (ownerKey && !hasTradeKey(account, this.credentials)) {
+      const action = { type: "add_trade_key", tradeKey: this.credentials.tradeKey.publicKey } as const;
+      checkResult(await executeAsOwner(this.options, ownerKey, action));
+      signal.throwIfAborted();
     }
     saveOwner(this.options.genesis, owner);
     location.reload();
-  }
-
-  private async withdrawCollateral(): Promise<void> {
-    const { client, withdrawalForm: form } = this;
-    const amount = client.collateral.parseDecimal(form.readText("amount"));
-    const destinationText = form.readText("destination");
-    const action: Action = destinationText
-      ? { type: "withdraw_to", amount, destination: parseDestination(destinationText) }
-      : { type: "withdraw", amount };
-    const ownerKey = await form.takeKeyFile("ownerFile");
-    if (!ownerKey || !client.owner || !areBytesEqual(ownerKey.publicKey, client.owner)) {
-      throw new InvalidInputError("select the key file of this account's owner");
-    }
-    void trackRequest(
-      client,
-      `Withdraw ${formatAmount(client, amount)} to ${destinationText || "the owner key"}`,
-      this.executeAsOwner(ownerKey, action),
-    );
-    form.element.reset();
-    form.dialog.close();
   }
 }

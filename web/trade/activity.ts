@@ -1,6 +1,6 @@
 /** The log of this tab's requests and of what else happens to the account. */
 
-import { createElement, setContent } from "../common/dom.js";
+import { type Child, createElement, setContent } from "../common/dom.js";
 import { formatDecimal, formatTime } from "../common/format.js";
 import { type Client, describeError, type Event, OutcomeUnknownError, type Result } from "./client.js";
 import { formatAmount, formatName, formatPrice, formatQuantity, formatTrigger } from "./figures.js";
@@ -8,26 +8,38 @@ import type { Cells } from "./portfolio-tables.js";
 
 const MAX_ENTRY_COUNT = 100;
 
-interface Entry {
-  timeMs: number;
-  status: "pending" | "committed" | "rejected" | "failed" | "outcome unknown";
-  text: string;
-}
-
 const STATUS_CLASSES = {
   pending: "pending",
   committed: "healthy",
+  "partly filled": "degraded",
+  "not filled": "unhealthy",
   rejected: "unhealthy",
   failed: "unhealthy",
   "outcome unknown": "degraded",
 };
+
+export type Receipt = Pick<Result, "height" | "events">;
+
+export interface Entry {
+  timeMs: number;
+  status: keyof typeof STATUS_CLASSES;
+  text: string;
+  /** Of the block that has executed the request. */
+  height?: bigint;
+}
+
 const entries: Entry[] = [];
+let lastChangedEntry: Entry | null = null;
 
 function addEntry(status: Entry["status"], text: string): Entry {
-  const entry = { timeMs: Date.now(), status, text };
-  entries.unshift(entry);
+  lastChangedEntry = { timeMs: Date.now(), status, text };
+  entries.unshift(lastChangedEntry);
   entries.splice(MAX_ENTRY_COUNT);
-  return entry;
+  return lastChangedEntry;
+}
+
+export function mayHaveTakenEffect({ status }: Entry): boolean {
+  return !["not filled", "rejected", "failed"].includes(status);
 }
 
 /** Returns what a request's events did, for a trader. */
@@ -55,29 +67,39 @@ function summarizeEvents(client: Client, events: Event[]): string[] {
   return parts;
 }
 
-/** Logs `request` as pending, and then with its outcome. */
-export async function trackRequest(
-  client: Client,
-  description: string,
-  request: Promise<Result | null>,
-): Promise<void> {
+function classifyEvents(events: Event[]): Entry["status"] {
+  const hasEvent = (type: Event["type"]) => events.some((event) => event.type === type);
+  if (hasEvent("action_rejected")) return "rejected";
+  if (!hasEvent("remainder_cancelled")) return "committed";
+  return hasEvent("fill") ? "partly filled" : "not filled";
+}
+
+/** Logs a request as pending. Each report replaces its outcome. A receipt of null means that it had no effect. */
+export function logRequest(client: Client, description: string) {
   const entry = addEntry("pending", description);
-  try {
-    const result = await request;
-    entry.status = result?.events.some(({ type }) => type === "action_rejected")
-      ? "rejected"
-      : result
-        ? "committed"
-        : "failed";
-    const details = result
-      ? [...summarizeEvents(client, result.events), `verified in block ${formatDecimal(result.height)}`]
-      : ["there is no position"];
-    entry.text += `: ${details.join(", ")}`;
-  } catch (error) {
-    const isUnknown = error instanceof OutcomeUnknownError;
-    entry.status = isUnknown ? "outcome unknown" : "failed";
-    entry.text += `: ${isUnknown ? "it may have executed, so check the account before you repeat it; " : ""}${describeError(error)}`;
-  }
+  const setOutcome = (status: Entry["status"], details: string) => {
+    lastChangedEntry = Object.assign(entry, { status, text: `${description}: ${details}` });
+  };
+  return {
+    entry,
+    reportReceipt: (receipt: Receipt | null) => {
+      if (!receipt) {
+        setOutcome("failed", "the account's verified events show that it had no effect");
+        return;
+      }
+      const { height, events } = receipt;
+      entry.height = height;
+      setOutcome(
+        classifyEvents(events),
+        [...summarizeEvents(client, events), `verified in block ${formatDecimal(height)}`].join(", "),
+      );
+    },
+    reportError: (error: unknown) => {
+      if (error instanceof OutcomeUnknownError)
+        setOutcome("outcome unknown", `do not repeat it while the page checks the chain; ${describeError(error)}`);
+      else setOutcome("failed", describeError(error));
+    },
+  };
 }
 
 function listFiringEvents(clientOrderId: bigint, events: Event[]): Event[] {
@@ -134,6 +156,10 @@ export function listActivityRows(): Cells[] {
   }));
 }
 
+export function createSummary(entry: Entry | null): Child[] {
+  return entry ? [createStatus(entry), entry.text] : [];
+}
+
 export function showLastActivity(): void {
-  setContent("last-activity", ...(entries[0] ? [createStatus(entries[0]), entries[0].text] : []));
+  setContent("last-activity", ...createSummary(lastChangedEntry));
 }

@@ -32,9 +32,10 @@ export async function connectToChain(): Promise<{ endpoints: string[]; genesis: 
     form.openDialog();
   };
   getElement("open-connection").onclick = openDialog;
-  form.handleSubmit(async () => {
+  form.handleSubmit(async (signal) => {
     const settings = readSettings(form);
     const genesis = await loadGenesis(settings);
+    signal.throwIfAborted();
     saveConnection({ ...settings, chainId: bytesToHex(genesis.chainId) });
     location.reload();
   });

@@ -2,7 +2,7 @@
 
 import { type Child, createElement } from "../common/dom.js";
 import { formatDecimal, PPM_DECIMALS_OF_PERCENT } from "../common/format.js";
-import type { Client, Market, Side, TriggerKind } from "./client.js";
+import type { Client, ExitOrder, Market, PlaceTriggerOrder, Side, TriggerKind } from "./client.js";
 
 const MIN_AMOUNT_DECIMALS = 2;
 
@@ -34,6 +34,21 @@ export function formatTrigger(
   { kind, triggerPrice }: { kind: TriggerKind; triggerPrice: number },
 ): string {
   return `${kind.replace("_", "-")} at ${formatPrice(market, triggerPrice)}`;
+}
+
+/** Names all terms of an exit. */
+export function formatExit(market: Market, exit: ExitOrder): string {
+  const slippage = formatDecimal(exit.maxSlippagePpm, PPM_DECIMALS_OF_PERCENT).replace(/\.?0+$/, "");
+  const limit =
+    exit.limitPrice === null ? `market, max. slippage ${slippage}%` : `limit ${formatPrice(market, exit.limitPrice)}`;
+  return `${formatTrigger(market, exit)} (${limit})`;
+}
+
+/** Names all terms of a trigger order, except its side. */
+export function formatTriggerOrder(market: Market, order: Omit<PlaceTriggerOrder, "type">): string {
+  const lots = order.quantity === 0n ? "the entry's fills in" : formatQuantity(market, order.quantity);
+  const quantity = order.quantity === null ? "the whole position in" : lots;
+  return `${quantity} ${market.symbol}, ${formatExit(market, order)}, ${order.isReduceOnly ? "" : "not "}reduce only`;
 }
 
 /** Turns a name of the API into words. */

@@ -1,17 +1,19 @@
 /** What the page's forms and dialogs share. */
 
 import { getElement, setNotice } from "../common/dom.js";
-import { describeError, InvalidInputError, Key } from "./client.js";
+import { describeError, InvalidInputError, Key, type Scale } from "./client.js";
 
 const MAX_KEY_FILE_BYTES = 4096;
 
 /** `name` names a form `<name>-form`, its notice `<name>-error` and any dialog `<name>-dialog`. */
 export class Form {
   readonly element: HTMLFormElement;
+  private controller = new AbortController();
 
   constructor(private readonly name: string) {
     this.element = getElement(`${name}-form`, HTMLFormElement);
     this.element.querySelector("[data-close]")?.addEventListener("click", () => this.dialog.close());
+    this.element.closest("dialog")?.addEventListener("close", () => this.controller.abort());
   }
 
   get dialog(): HTMLDialogElement {
@@ -25,6 +27,25 @@ export class Form {
 
   readText(name: string): string {
     return this.getField(name).value.trim();
+  }
+
+  /** Returns the text of a field, or throws an error that names the field unless `scale` accepts it. */
+  readDecimal(name: string, scale: Scale): string {
+    const [text, label] = [this.readText(name), this.getField(name).labels?.[0]?.textContent.trim() ?? name];
+    if (!text) throw new InvalidInputError(`${label}: enter a number`);
+    if (text.includes(","))
+      throw new InvalidInputError(`${label}: write ${text} without a comma, and with a point before any decimals`);
+    try {
+      scale.parseDecimal(text);
+    } catch (error) {
+      throw new InvalidInputError(label, { cause: error });
+    }
+    return text;
+  }
+
+  /** Like `readDecimal`, but returns undefined for an empty field. */
+  readOptionalDecimal(name: string, scale: Scale): string | undefined {
+    return this.readText(name) ? this.readDecimal(name, scale) : undefined;
   }
 
   /** Returns null if no file is selected. The field is cleared, so that the page cannot read the file again. */
@@ -49,34 +70,30 @@ export class Form {
     if (!this.dialog.open) this.dialog.showModal();
   }
 
-  /** Shows an error of `runAction` in the form, whose buttons are disabled until it ends. */
-  async runGuarded(runAction: () => Promise<void> | void): Promise<void> {
+  /** Shows an error of `runAction` in the form, whose buttons are disabled until it ends or `signal` is aborted. */
+  async runGuarded(runAction: () => Promise<void> | void, signal?: AbortSignal): Promise<void> {
     const buttons = [...this.element.querySelectorAll<HTMLButtonElement>("button:enabled:not([data-close])")];
+    const enableButtons = () => buttons.splice(0).forEach((button) => (button.disabled = false));
+    signal?.addEventListener("abort", enableButtons);
     this.showError("");
     try {
       const completion = runAction();
       if (completion) for (const button of buttons) button.disabled = true;
       await completion;
     } catch (error) {
-      this.showError(describeError(error));
+      if (!signal?.aborted) this.showError(describeError(error));
     }
-    for (const button of buttons) button.disabled = false;
+    enableButtons();
   }
 
-  handleSubmit(runAction: () => Promise<void> | void): void {
+  /** `signal` is aborted when the form's dialog closes. */
+  handleSubmit(runAction: (signal: AbortSignal) => Promise<void> | void): void {
     this.element.onsubmit = (event) => {
       event.preventDefault();
-      void this.runGuarded(runAction);
+      const { signal } = (this.controller = new AbortController());
+      void this.runGuarded(() => runAction(signal), signal);
     };
   }
-}
-
-/** Calls `handleClick` with the `data-*` attributes of a clicked descendant of the element `id` that has `attribute`. */
-export function handleClicks(id: string, attribute: string, handleClick: (data: DOMStringMap) => void): void {
-  getElement(id).addEventListener("click", ({ target }) => {
-    const element = target instanceof Element ? target.closest<HTMLElement>(`[data-${attribute}]`) : null;
-    if (element) handleClick(element.dataset);
-  });
 }
 
 export function createButton(text: string, data: Record<string, string>, isPressed?: boolean): HTMLElement {

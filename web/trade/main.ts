@@ -4,6 +4,7 @@ import { AccountData } from "./account-data.js";
 import { AccountView } from "./account-view.js";
 import { logEvents, showLastActivity } from "./activity.js";
 import { handleChartInput, resetChart } from "./chart.js";
+import { handleClicks, suppressRepeatedClicks } from "./clicks.js";
 import {
   bytesToHex,
   type CandleInterval,
@@ -17,13 +18,14 @@ import {
 } from "./client.js";
 import { connectToChain } from "./connection.js";
 import type { Feed } from "./feed.js";
-import { handleClicks } from "./forms.js";
 import { handleLookups } from "./lookup.js";
 import { MarketData } from "./market-data.js";
 import { handlePanelTabs, showMarket } from "./market-view.js";
 import { OrderForm } from "./order-form.js";
 import { PortfolioView } from "./portfolio-view.js";
-import { type Credentials, loadCredentials } from "./storage.js";
+import { Signer } from "./signer.js";
+import { areCredentialsStored, type Credentials, loadCredentials } from "./storage.js";
+import { WithdrawalForm } from "./withdrawal-form.js";
 
 const RENDER_INTERVAL_MS = 125;
 const MAX_VALIDATORS_WITHOUT_WEB_CRYPTO = 10;
@@ -43,23 +45,30 @@ class TradingPage {
   private readonly accountView: AccountView;
   private readonly portfolioView: PortfolioView;
   private readonly orderForm: OrderForm;
+  private readonly withdrawalForm: WithdrawalForm;
   private readonly marketSelect = getElement("market", HTMLSelectElement);
   private marketController = new AbortController();
   private marketData: MarketData;
 
   constructor(options: ClientOptions, credentials: Credentials) {
-    const { tradeKey, owner } = credentials;
-    const client = (this.client = new Client(owner ? { ...options, key: tradeKey, owner } : options));
+    const { owner } = credentials;
+    const client = (this.client = new Client(owner ? { ...options, owner } : options));
     this.accountData =
       owner &&
-      new AccountData(client, (events) => logEvents(client, this.accountData?.portfolio.value?.account?.id, events));
-    this.accountView = new AccountView(options, client, credentials, this.accountData);
-    this.portfolioView = new PortfolioView(client, this.accountData);
+      new AccountData(
+        client,
+        (events) => logEvents(client, this.accountData?.portfolio.value?.account?.id, events),
+        (account) => signer.updateAuthorization(account),
+      );
+    const signer = new Signer(options, client, credentials, this.accountData);
+    this.accountView = new AccountView(options, client, credentials, this.accountData, signer);
+    this.withdrawalForm = new WithdrawalForm(client, signer);
+    this.portfolioView = new PortfolioView(client, this.accountData, signer);
     this.marketData = this.openMarket(this.findMarketInUrl(), "1m");
     this.orderForm = new OrderForm(
       client,
+      signer,
       () => this.marketData,
-      () => this.accountView.describeBlocker(),
       () => this.accountData?.portfolio.value?.account?.leverageLimits ?? [],
     );
     handleClicks("portfolio", "exit-side", ({ exitSide, market }) => {
@@ -77,6 +86,9 @@ class TradingPage {
     );
     this.marketSelect.onchange = () => selectMarket(client.getMarket(this.marketSelect.selectedIndex));
     addEventListener("hashchange", () => this.followMarketInUrl());
+    addEventListener("storage", () => {
+      if (!areCredentialsStored(options.genesis, credentials)) location.reload();
+    });
     for (const type of ["click", "input"]) addEventListener(type, () => this.renderPage());
   }
 
@@ -89,8 +101,9 @@ class TradingPage {
       () => this.showMarket(),
       () => this.orderForm.showForm(),
       () => this.accountView.showAccount(),
-      () => this.portfolioView.showTabs(),
+      () => this.withdrawalForm.showForm(),
       showLastActivity,
+      () => this.portfolioView.showTabs(),
     ];
     // Unverified data, such as an unknown market or an impossible time, must not freeze the other views.
     let renderError = "";
@@ -183,6 +196,7 @@ async function checkSignatureSpeed({ validators }: Genesis): Promise<void> {
 }
 
 async function startPage(): Promise<void> {
+  suppressRepeatedClicks();
   const { endpoints, genesis } = await connectToChain();
   const chainId = bytesToHex(genesis.chainId);
   setContent("identity", `${genesis.chainName} · ${chainId.slice(0, SHOWN_CHAIN_ID_DIGITS)}`);

@@ -4,6 +4,7 @@ import { createRow, getElement, setContent, setNotice } from "../common/dom.js";
 import { describeRestrictions, formatDuration, formatTime } from "../common/format.js";
 import type { Portfolio } from "./account-data.js";
 import { type PriceLevel, showChart } from "./chart.js";
+import { handleClicks } from "./clicks.js";
 import type { BookLevel, CandleInterval, Client, Market, Side } from "./client.js";
 import {
   createFigures,
@@ -13,7 +14,7 @@ import {
   formatRate,
   formatRoundedAmount,
 } from "./figures.js";
-import { createButton, handleClicks } from "./forms.js";
+import { createButton } from "./forms.js";
 import type { MarketData } from "./market-data.js";
 import { getEntryPrice } from "./portfolio-tables.js";
 

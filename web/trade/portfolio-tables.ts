@@ -13,6 +13,7 @@ import {
   formatRate,
   formatRoundedAmount,
   formatTrigger,
+  formatTriggerOrder,
 } from "./figures.js";
 import { createButton } from "./forms.js";
 
@@ -58,7 +59,13 @@ export function describePosition(client: Client, position: Position, triggerOrde
     "Unrealized profit": createSigned(profit, formatRoundedAmount(client, profit)),
     Funding: createSigned(-position.unsettledFunding, formatRoundedAmount(client, -position.unsettledFunding)),
     "Stop-loss": createButton(stopText, { exitSide, market: String(market.index) }),
-    "": createButton("Close", { action: "close", market: String(market.index) }),
+    "": createButton("Close", {
+      action: "close",
+      market: String(market.index),
+      side: exitSide,
+      quantity: market.quantity.formatUnits(lots),
+      description: `${exitSide} ${formatQuantity(market, lots)} ${market.symbol}`,
+    }),
   };
 }
 
@@ -92,18 +99,27 @@ function describeTriggerTerms(client: Client, order: TriggerOrderInfo): Cells {
   };
 }
 
-export function listTriggerRows(client: Client, orders: TriggerOrderInfo[], pendingEvents: Event[]): Cells[] {
-  const pendingRows = pendingEvents.flatMap((event) => {
+/** A row's key stays the same when its order commits. */
+export function listTriggerRows(client: Client, orders: TriggerOrderInfo[], pendingEvents: Event[]): [string, Cells][] {
+  const pendingRows = pendingEvents.flatMap((event): [string, Cells][] => {
     if (event.type !== "trigger_order_placed") return [];
     if (orders.some(({ clientOrderId }) => clientOrderId === event.order.clientOrderId)) return [];
-    return { ...describeTriggerTerms(client, event.order), Filled: "", Status: createPendingLabel(), "": "" };
+    const cells = { ...describeTriggerTerms(client, event.order), Filled: "", Status: createPendingLabel(), "": "" };
+    return [[`trigger ${event.order.clientOrderId}`, cells]];
   });
-  const rows = orders.map((order) => ({
-    ...describeTriggerTerms(client, order),
-    Filled: "",
-    Status: "committed",
-    "": createButton("Cancel", { action: "cancel-trigger", clientOrderId: String(order.clientOrderId) }),
-  }));
+  const rows = orders.map((order): [string, Cells] => [
+    `trigger ${order.clientOrderId}`,
+    {
+      ...describeTriggerTerms(client, order),
+      Filled: "",
+      Status: "committed",
+      "": createButton("Cancel", {
+        action: "cancel-trigger",
+        clientOrderId: String(order.clientOrderId),
+        description: `${order.side} ${formatTriggerOrder(client.getMarket(order.market), order)}`,
+      }),
+    },
+  ]);
   return [...pendingRows, ...rows];
 }
 
@@ -128,24 +144,28 @@ export async function* iterateTriggerRows(client: Client): AsyncGenerator<Cells,
   }
 }
 
-export function listOrderRows(client: Client, orders: Order[], pendingEvents: Event[]): Cells[] {
-  const pendingRows = pendingEvents.flatMap((event) => {
+export function listOrderRows(client: Client, orders: Order[], pendingEvents: Event[]): [string, Cells][] {
+  const pendingRows = pendingEvents.flatMap((event): [string, Cells][] => {
     if (event.type !== "order_placed" || event.restingQuantity === 0n) return [];
     if (orders.some(({ clientOrderId }) => clientOrderId === event.clientOrderId)) return [];
-    return { ...describeOrderTerms(client, event, "limit"), Status: createPendingLabel(), "": "" };
+    const cells = { ...describeOrderTerms(client, event, "limit"), Status: createPendingLabel(), "": "" };
+    return [[`order ${event.clientOrderId}`, cells]];
   });
   const cancelledIds = new Set(
     pendingEvents.flatMap((event) => (event.type === "order_cancelled" ? event.clientOrderId : [])),
   );
-  const rows = orders.map((order) => ({
-    ...describeOrderTerms(
-      client,
-      order,
-      ["limit", order.isPostOnly && "post only", order.isReduceOnly && "reduce only"].filter(Boolean).join(", "),
-    ),
-    Status: cancelledIds.has(order.clientOrderId) ? createElement("span", "pending", "cancel pending") : "committed",
-    "": createButton("Cancel", { action: "cancel", clientOrderId: String(order.clientOrderId) }),
-  }));
+  const rows = orders.map((order): [string, Cells] => {
+    const { clientOrderId, side, restingQuantity, price } = order;
+    const market = client.getMarket(order.market);
+    const kind = ["limit", order.isPostOnly && "post only", order.isReduceOnly && "reduce only"].filter(Boolean);
+    const description = `${side} ${formatQuantity(market, restingQuantity)} ${market.symbol} at ${formatPrice(market, price)}`;
+    const cells = {
+      ...describeOrderTerms(client, order, kind.join(", ")),
+      Status: cancelledIds.has(clientOrderId) ? createElement("span", "pending", "cancel pending") : "committed",
+      "": createButton("Cancel", { action: "cancel", clientOrderId: String(clientOrderId), description }),
+    };
+    return [`order ${clientOrderId}`, cells];
+  });
   return [...pendingRows, ...rows];
 }
 
@@ -215,18 +235,20 @@ export async function* iterateFundingRows(client: Client): AsyncGenerator<Cells,
   }
 }
 
-/** Returns the children of a `table`. A row with a pending cell gets the class `pending-trade`. */
-export function createTable(rows: Cells[]): HTMLElement[] {
-  if (!rows[0]) return [];
-  const heading = createElement("tr", "", ...Object.keys(rows[0]).map((name) => createElement("th", "", name)));
-  const bodyRows = rows.map((cells) => {
-    const row = createElement(
-      "tr",
-      "",
-      ...Object.values(cells).map((cell) =>
-        createElement("td", "", typeof cell === "string" ? cell : cell.cloneNode(true)),
-      ),
-    );
+function createCell([name, content]: [string, Child]): HTMLElement {
+  const cell = createElement("td", "", typeof content === "string" ? content : content.cloneNode(true));
+  cell.dataset.column = name;
+  return cell;
+}
+
+/** Returns the children of a `table`, from rows by key. A row with a pending cell gets the class `pending-trade`. */
+export function createTable(rows: Map<string, Cells>): HTMLElement[] {
+  const [firstRow] = rows.values();
+  if (!firstRow) return [];
+  const heading = createElement("tr", "", ...Object.keys(firstRow).map((name) => createElement("th", "", name)));
+  const bodyRows = [...rows].map(([key, cells]) => {
+    const row = createElement("tr", "", ...Object.entries(cells).map(createCell));
+    row.dataset.key = key;
     if (row.querySelector(".pending")) row.className = "pending-trade";
     return row;
   });

@@ -2,16 +2,10 @@
 
 import { getElement, setContent } from "../common/dom.js";
 import type { AccountData } from "./account-data.js";
-import { listActivityRows, trackRequest } from "./activity.js";
-import {
-  type Account,
-  ActionRejectedError,
-  type Client,
-  describeError,
-  type Result,
-  UnfilledOrderError,
-} from "./client.js";
-import { createButton, handleClicks } from "./forms.js";
+import { type Entry, listActivityRows } from "./activity.js";
+import { handleClicks } from "./clicks.js";
+import { type Account, type Action, type Client, describeError, type Side } from "./client.js";
+import { createButton } from "./forms.js";
 import {
   type Cells,
   createTable,
@@ -25,7 +19,10 @@ import {
   listOrderRows,
   listTriggerRows,
 } from "./portfolio-tables.js";
+import { RowLayout } from "./row-layout.js";
+import type { Signer } from "./signer.js";
 
+const CLOSE_SLIPPAGE_PERCENT = 1;
 const INITIAL_ROW_LIMIT = 50;
 const ROW_LIMIT_GROWTH_FACTOR = 4;
 const MIN_RELOAD_INTERVAL_MS = 1000;
@@ -69,36 +66,61 @@ class History {
   }
 }
 
-/** The log describes a committed result by its events, also if it is an error for a program. */
-async function closePosition(client: Client, market: number): Promise<Result | null> {
-  try {
-    return (await client.closePosition(market))?.result ?? null;
-  } catch (error) {
-    if (error instanceof ActionRejectedError || error instanceof UnfilledOrderError) return error.result;
-    throw error;
+/** The order only reduces, and by at most the `quantity` that the row has shown. */
+async function makeClosingOrder(client: Client, { market, side, quantity = "" }: DOMStringMap): Promise<Action> {
+  const { markPrice } = await client.fetchMarket(Number(market));
+  const options = { isReduceOnly: true, maxSlippage: String(CLOSE_SLIPPAGE_PERCENT / 100) };
+  return client.getMarket(Number(market)).makeMarketOrder(side as Side, markPrice, quantity, options);
+}
+
+/** Returns the description and the action of a button's request. */
+function prepareRequest(client: Client, data: DOMStringMap): [string, Action | Promise<Action>] {
+  const { action, description = "", clientOrderId = "" } = data;
+  if (action === "cancel-all") return ["Cancel all orders but those that protect a position", { type: "cancel_all" }];
+  if (action === "close") {
+    const terms = `at market, max. slippage ${CLOSE_SLIPPAGE_PERCENT}%, reduce only`;
+    return [`Close: ${description} ${terms}`, makeClosingOrder(client, data)];
   }
+  const type = action === "cancel-trigger" ? "cancel_trigger_order" : "cancel_order";
+  return [`Cancel ${description}`, { type, clientOrderId: BigInt(clientOrderId) }];
+}
+
+function getButtonId({ action, clientOrderId, market }: DOMStringMap): string {
+  return [action, clientOrderId, market].join();
 }
 
 export class PortfolioView {
   private tab = "Positions";
   private rowLimit = INITIAL_ROW_LIMIT;
   private history: History | undefined;
+  private readonly layout = new RowLayout("portfolio");
+  /** By button id, the requests that are in flight or whose effect the table does not show yet. */
+  private readonly activeRequests = new Map<string, Entry>();
 
   /** `data` is null without an account. */
   constructor(
     private readonly client: Client,
     private readonly data: AccountData | null,
+    signer: Signer,
   ) {
     handleClicks("tabs", "tab", ({ tab = "" }) => {
       [this.tab, this.rowLimit, this.history] = [tab, INITIAL_ROW_LIMIT, HISTORIES[tab] && new History(HISTORIES[tab])];
+      this.layout.clearRows();
       getSelection()?.removeAllRanges();
     });
-    handleClicks("portfolio", "action", (attributes) => void this.runAction(attributes));
+    handleClicks("portfolio", "action", (attributes) => {
+      // A table with selected text is not redrawn, so its buttons are not disabled.
+      if (this.activeRequests.has(getButtonId(attributes))) return;
+      this.activeRequests.set(getButtonId(attributes), signer.sendAction(...prepareRequest(client, attributes)).entry);
+    });
     getElement("more-rows").onclick = () => (this.rowLimit *= ROW_LIMIT_GROWTH_FACTOR);
   }
 
   showTabs(): void {
     const { account = null, orders = [] } = this.data?.portfolio.value ?? {};
+    for (const [id, { status, height = 0n }] of this.activeRequests) {
+      if (status !== "pending" && height <= (account?.height ?? 0n)) this.activeRequests.delete(id);
+    }
     const counts: Record<string, number | undefined> = {
       Positions: account?.positions.length,
       Orders: orders.length + (account?.triggerOrders.length ?? 0),
@@ -108,20 +130,39 @@ export class PortfolioView {
     setContent("tabs", ...["Positions", "Orders", ...Object.keys(HISTORIES), "Activity"].map(createTab));
     setContent("tab-note", VERIFIED_TABS.includes(this.tab) ? "Verified" : "Unverified");
     const rows = account && this.listRows(account);
-    const table = createTable(rows?.slice(0, this.rowLimit) ?? []);
-    if (this.tab === "Orders" && orders.length > 0)
-      table[0]?.querySelector("th:last-child")?.append(createButton("Cancel all but exits", { action: "cancel-all" }));
-    setContent("portfolio", ...table);
+    const shownCount = this.showTable(new Map(rows?.slice(0, this.rowLimit)), orders.length > 0);
     const isLoading = this.data && (!this.data.portfolio.value || account);
-    const note = rows ? (rows.length === 0 ? "None." : "") : isLoading ? "Loading…" : "No account is connected.";
+    const note = rows ? (shownCount === 0 ? "None." : "") : isLoading ? "Loading…" : "No account is connected.";
     setContent("portfolio-note", this.history?.error || note);
     getElement("more-rows").hidden = !rows || rows.length <= this.rowLimit;
   }
 
-  /** Returns null while they are loading. */
-  private listRows(account: Account): Cells[] | null {
+  /** Returns the number of rows that it shows. */
+  private showTable(currentRows: Map<string, Cells>, hasOrders: boolean): number {
+    const hasButtons = this.tab === "Positions" || this.tab === "Orders";
+    const rows = hasButtons ? this.layout.arrangeRows(currentRows) : currentRows;
+    const table = createTable(rows);
+    const [heading, body] = table;
+    const isActive = (button: HTMLElement) => this.activeRequests.has(getButtonId(button.dataset));
+    if (this.tab === "Orders") {
+      const button = createButton("Cancel all but exits", { action: "cancel-all" });
+      button.toggleAttribute("disabled", !hasOrders || isActive(button));
+      heading?.querySelector("th:last-child")?.append(button);
+    }
+    for (const row of body?.querySelectorAll("tr") ?? []) {
+      const isRemoved = !currentRows.has(row.dataset.key ?? "");
+      if (isRemoved) row.className = "removed";
+      for (const button of row.querySelectorAll("button"))
+        button.disabled = isRemoved || this.layout.hasMovedRecently || isActive(button);
+    }
+    setContent("portfolio", ...table);
+    return rows.size;
+  }
+
+  /** Returns the rows with their keys, or null while they are loading. */
+  private listRows(account: Account): [string, Cells][] | null {
     const { client, data, history } = this;
-    if (this.tab === "Activity") return listActivityRows();
+    if (this.tab === "Activity") return Object.entries(listActivityRows());
     const pendingEvents = data?.listPendingEvents() ?? [];
     if (this.tab === "Orders") {
       const orders = data?.portfolio.value?.orders.slice(0, this.rowLimit + 1) ?? [];
@@ -130,34 +171,15 @@ export class PortfolioView {
         ...listOrderRows(client, orders, pendingEvents),
       ];
     }
-    if (!history) return account.positions.map((position) => describePosition(client, position, account.triggerOrders));
+    if (!history) {
+      return account.positions.map((position) => [
+        `position ${position.market} ${position.size > 0n ? "long" : "short"}`,
+        describePosition(client, position, account.triggerOrders),
+      ]);
+    }
     void history.refreshRows(client, account, this.rowLimit + 1);
     const pendingFills = this.tab === "Fills" ? pendingEvents.filter((event) => event.type === "fill") : [];
-    return (
-      history.rows && [...pendingFills.map((fill) => describeFill(client, account.id, fill, null)), ...history.rows]
-    );
-  }
-
-  private runAction({ action, clientOrderId = "", market }: DOMStringMap): Promise<void> {
-    const { client } = this;
-    if (action === "close") {
-      return trackRequest(
-        client,
-        `Close ${client.getMarket(Number(market)).symbol}`,
-        closePosition(client, Number(market)),
-      );
-    }
-    if (action === "cancel-all")
-      return trackRequest(
-        client,
-        "Cancel all orders but those that protect a position",
-        client.executeActions({ type: "cancel_all" }),
-      );
-    const type = action === "cancel-trigger" ? "cancel_trigger_order" : "cancel_order";
-    return trackRequest(
-      client,
-      "Cancel an order",
-      client.executeActions({ type, clientOrderId: BigInt(clientOrderId) }),
-    );
+    const pendingRows = pendingFills.map((fill) => describeFill(client, account.id, fill, null));
+    return history.rows && Object.entries([...pendingRows, ...history.rows]);
   }
 }

@@ -41,6 +41,14 @@ export async function loadCredentials(genesis: Genesis): Promise<Credentials> {
   return { tradeKey: await Key.parseFile(keyText), owner: owner ? hexToBytes(owner) : null };
 }
 
+/** False once another tab has changed or deleted them. */
+export function areCredentialsStored(genesis: Genesis, { tradeKey, owner }: Credentials): boolean {
+  return (
+    localStorage.getItem(getItemName(genesis, "tradeKey")) === tradeKey.formatFile() &&
+    localStorage.getItem(getItemName(genesis, "owner")) === (owner && bytesToHex(owner))
+  );
+}
+
 export function saveOwner(genesis: Genesis, owner: Uint8Array): void {
   localStorage.setItem(getItemName(genesis, "owner"), bytesToHex(owner));
 }

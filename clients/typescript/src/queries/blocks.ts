@@ -2,7 +2,7 @@
 
 import type { BlockEvents } from "../chain/verifier.js";
 import { decodeValue, decodeValues } from "../encoding/decoder.js";
-import type { ExecutionHeader } from "../encoding/records.js";
+import type { Event, ExecutionHeader } from "../encoding/records.js";
 import { ProofError } from "../errors.js";
 import type { Endpoints } from "../network/endpoints.js";
 import { fetchBytes, fetchJson, formatUrl } from "../network/http.js";
@@ -11,6 +11,8 @@ import { allowNotFound, checkInteger } from "./unverified.js";
 
 export interface Block extends BlockEvents {
   header: ExecutionHeader;
+  /** `events`, grouped by the request that caused them. */
+  receipts: { requestId: Uint8Array | null; events: Event[] }[];
 }
 
 export async function fetchBlock(endpoints: Endpoints, height: bigint | number): Promise<Block | null> {
@@ -22,9 +24,11 @@ export async function fetchBlock(endpoints: Endpoints, height: bigint | number):
     if (!proof) return null;
     const header = await endpoints.verifier.verifyFinality(decodeValue("FinalityProof", proof), url);
     if (header.height !== BigInt(height)) throw new ProofError(`expected height ${height}, got ${header.height}`);
-    const receipts = endpoints.verifier.verifyResults(header, decodeValue("ResultPages", await fetchPart("results")));
-    const events = receipts.flatMap((receipt) => decodeValues("Event", receipt.encodedEvents));
-    return { height: header.height, timeMs: header.timeMs, header, events };
+    const receipts = endpoints.verifier
+      .verifyResults(header, decodeValue("ResultPages", await fetchPart("results")))
+      .map(({ requestId, encodedEvents }) => ({ requestId, events: decodeValues("Event", encodedEvents) }));
+    const events = receipts.flatMap((receipt) => receipt.events);
+    return { height: header.height, timeMs: header.timeMs, header, events, receipts };
   });
 }
 

@@ -1,0 +1,16 @@
+# The trading page misreported outcomes, and signed with keys that were given up
+
+Status: current.
+
+An independent, model-run test in Chromium found these. `test_trading_page_outcomes.py` has them, and `test_trading_page_forms.py` those at 390 px.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| "Outcome unknown" stayed for an order that filled | The client stops after `outcomeTimeoutMs` | The page reads the account's stream from before the request, and searches those blocks' receipts for its ids. Once the stream passes the request's last possible expiry, it had no effect |
+| A cancel with a revoked key waited 70 s, and executed after a new authorization | Only orders checked the key, and cancels are retried | Every request passes `Signer`, whose client exists only while the key is authorized |
+| A close of nothing was green | Only a rejection counted as a failure | "Not filled" and "partly filled" |
+| A refusal was off a phone's screen | It appeared in the order form | The dialog shows a withdrawal's outcome, and a fixed bar any other |
+| A second tab traded after *Disconnect* | It read the storage once | It compares the storage before each request, and reloads on a change |
+
+An unlimited `outcomeTimeoutMs` would be simpler, but with the page's default of one node the client never gets the f + 1 reports that prove an expiry. The stream needs only one.
+The cost: "no effect" takes `max_request_lifetime_ms`, and the search downloads each block with events of the account.
