@@ -300,6 +300,16 @@ def test_reading_a_waiting_request_does_not_shorten_the_deadline_of_its_cancels(
         assert submission.current.expiry_ms > client.time_ms
 
 
+@pytest.mark.parametrize("is_signed", [False, True])
+def test_request_that_another_client_also_has_stays_undecided_after_its_expiry(is_signed):
+    client, other = ModelClient(), ModelClient()
+    client.submit_actions(CANCEL, key=TRADE_KEY)
+    _, order = client.submit_actions(BID), client.submit_actions(BID)
+    other.submit_request(order.request, has_capacity=is_signed)
+    client.advance_time(3001)
+    assert order.request.is_exported and order.list_undecided_versions()
+
+
 def test_without_a_recent_block_the_cancels_of_a_requote_are_sent_alone():
     client = ModelClient()
     client.get_clock = lambda: Clock(client.time_ms, 0)

@@ -14,6 +14,7 @@ from request_order_checker import decode_session_request
 
 # A quarter of the deadline of a cancel, and less than the lifetime of its first version in the Python client.
 RESULT_TIMEOUT_S = 15
+EXPIRED_SCHEDULE = furrow.ScheduleCancelAll(1)
 
 
 def make_bid(client_order_id, market=0):
@@ -93,6 +94,16 @@ def test_cancel_all_passes_earlier_cancels_without_allowance(client, shared_loca
     run_with_driver([key := create_exhausted_account(client, shared_localnet)], run_scenario)
     assert list_open_order_ids(client, key) == []
     assert client.fetch_account(key.public_key).cancel_all_deadline_ms == schedules[0].deadline_ms
+
+
+def test_python_cancel_all_reports_no_rejection_of_a_schedule_that_the_client_appended(shared_localnet, key):
+    async def run_scenario(client):
+        (await client.submit_request(client.sign_actions(EXPIRED_SCHEDULE))).cancel()
+        return await client.execute_actions(furrow.CancelAll())
+
+    result = run_with_proxies(shared_localnet, key, [Proxy()], run_scenario)
+    assert result.request.actions == [furrow.CancelAll(), EXPIRED_SCHEDULE]
+    result.raise_for_rejection()
 
 
 def test_refused_order_with_the_id_of_an_open_one_keeps_the_next_cancel(client, shared_localnet, run_with_driver):

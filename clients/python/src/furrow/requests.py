@@ -129,6 +129,7 @@ class Request:
     may_be_held = True
     was_submitted = False
     executed_version: SignedRequest | None = None
+    appended_action_index: int | None = None  # Of a schedule that the client has added to the caller's actions.
     has_failed = False  # No version has executed or can execute.
     # Returns once the event loop of a BlockingClient has received the request.
     wait_for_submission: Callable[[], None] | None = None

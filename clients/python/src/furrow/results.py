@@ -29,6 +29,9 @@ class Result:
     @cached_property
     def events(self) -> list[Event]:
         events = omit_session_event(list(EVENT_CODEC.iterate_values(self.encoded_events)))
+        if (index := self.request.appended_action_index) is not None:
+            # The client appended a schedule, and its time has passed. No action of the caller has failed.
+            events = [event for event in events if not (type(event) is ActionRejected and event.action_index == index)]
         if rejections := [event for event in events if isinstance(event, ActionRejected)]:
             actions = dict(enumerate(self.request.actions))
             for rejection in rejections:

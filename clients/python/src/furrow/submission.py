@@ -111,6 +111,8 @@ class Submission:
 
     def abandon_actions(self, reason: str) -> None:
         """Ends the sending of all but its cancels. The first reason is reported."""
+        if self.request.may_be_held and not (self.versions or self.is_abandoned):
+            self.request.export_versions()  # Another client can have it, and sign it later.
         self.load_versions_if_exported()
         self.is_abandoned, self.failure_reason = True, self.failure_reason or reason
 
@@ -165,6 +167,7 @@ class Submission:
         if self.request.draft is None or self.request.get_versions() or self.payload.actions.count == MAX_ACTIONS:
             return
         schedules = [cancel for cancel in earlier.payload.decode_cancels() if type(cancel) is ScheduleCancelAll]
+        self.request.appended_action_index = self.payload.actions.count
         self.payload = self.request.draft.payload = Payload([*self.payload.decode_cancels(), schedules[-1]])
         self.cancels, self.cancel_scopes = self.payload.cancels, self.payload.cancel_scopes
 
@@ -178,7 +181,7 @@ class Submission:
 
     def load_exported_versions(self) -> None:
         """For a request that was signed before its admission."""
-        for signed in self.request.get_versions():
+        for signed in self.request.export_versions() if self.request.may_be_held else self.request.get_versions():
             body, sequence = signed.decode_body()
             self.nonce, self.number = body.nonce, sequence.number if sequence else 0
             self.versions.append(Version(self, signed, self.payload.actions, sequence.after if sequence else 0))

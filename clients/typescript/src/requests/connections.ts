@@ -55,6 +55,8 @@ export class RequestConnection extends Connection {
 export class ConnectionPool {
   /** The connection that gets new requests. */
   target: RequestConnection | undefined;
+  /** These endpoints need no proof to get requests. */
+  laggingUrls: readonly string[] = [];
   private readonly connections = new Map<string, RequestConnection>();
   private readonly failureTimesMs = new Map<string, number>();
 
@@ -70,6 +72,10 @@ export class ConnectionPool {
       .filter((url) => (this.failureTimesMs.get(url) ?? -Infinity) <= maxFailureTimeMs)
       .slice(0, count)
       .flatMap((url) => this.connections.get(url) ?? this.openConnection(url) ?? []);
+  }
+
+  isUsable({ isReady, url }: RequestConnection): boolean {
+    return isReady || this.laggingUrls.includes(url);
   }
 
   /** Returns all endpoints, those with a connection first. */

@@ -38,7 +38,11 @@ export class Payload {
   readonly isRenewable: boolean;
   private readonly leadingScopes: Set<string>;
 
-  constructor(actions: Action[]) {
+  /** The client has appended the actions from the index `callerActionCount` on. */
+  constructor(
+    actions: Action[],
+    readonly callerActionCount = actions.length,
+  ) {
     const bytes = encodeValue("Action[]", actions);
     if (actions.length === 0 || actions.length > MAX_ACTION_COUNT || bytes.length > MAX_ACTION_BYTES) {
       const limits = `1 to ${MAX_ACTION_COUNT} actions of at most ${MAX_ACTION_BYTES} bytes`;

@@ -72,6 +72,7 @@ export class Sender {
 
   /** Ends the search for a target, and the retries. */
   stopSending(): void {
+    this.pool.laggingUrls = [];
     this.searchTimeMs = undefined;
     this.clearRetry();
   }
@@ -145,7 +146,7 @@ export class Sender {
     const { confirmationCount, urls } = this.endpoints;
     const initialCount = Math.min(2 ** this.moveCount, Math.max(1, confirmationCount - this.moveCount));
     const count = initialCount * 2 ** Math.floor((performance.now() - this.searchTimeMs) / RETRY_DELAY_MS);
-    this.pool.target = this.pool.openConnections(urls, count).find(({ isReady }) => isReady);
+    this.pool.target = this.pool.openConnections(urls, count).find((connection) => this.pool.isUsable(connection));
     if (!this.pool.target) return;
     this.searchTimeMs = undefined;
     this.resendRequests();

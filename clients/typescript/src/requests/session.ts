@@ -44,6 +44,7 @@ export class Session {
   private fixedAfterNumbers = new Set<number | undefined>();
   private lastNumber = 0;
   private provenNumber = 0;
+  private maxDeadlineMs = 0;
 
   constructor(private readonly options: SessionOptions) {}
 
@@ -55,10 +56,22 @@ export class Session {
     return requestIds.flatMap((id) => this.findVersion(id) ?? []);
   }
 
+  isBlockRecent(clock: Clock): boolean {
+    return clock.localTimeMs - clock.blockTimeMs <= this.options.maxLifetimeMs / 2;
+  }
+
+  /** False if an earlier request could outlast the record that `submission` would leave. */
+  canAddSubmission(submission: Submission, clock: Clock): boolean {
+    return this.computeDeadlineMs(submission, clock) >= this.maxDeadlineMs;
+  }
+
   /** Numbers `submission`, and returns the version to send. */
   addSubmission(submission: Submission, clock: Clock): Version | undefined {
     if (submission.payload.isOrdered) submission.number = ++this.lastNumber;
-    submission.deadlineMs = clock.blockTimeMs + this.options.maxLifetimeMs;
+    const { cancels, isCancelOnly } = submission.payload;
+    if (!this.isBlockRecent(clock) && cancels.length > 0 && !isCancelOnly)
+      submission.abandonReason ??= "without a recent block, its cancels would expire with it";
+    submission.deadlineMs = this.maxDeadlineMs = this.computeDeadlineMs(submission, clock);
     submission.cancelDeadlineMs = Math.min(submission.cancelDeadlineMs, submission.deadlineMs);
     this.submissions.add(submission);
     return this.selectVersion(submission, clock);
@@ -81,7 +94,7 @@ export class Session {
 
   /** Reports the result of `version`, and the failure of each request that its receipt disproves. */
   applyResult({ submission: executed, actions }: Version, result: Result): void {
-    if (actions === executed.payload.actions) executed.reportOutcome(result);
+    if (actions === executed.payload.actions) executed.reportResult(result);
     const advance = result.events.find((event) => event.type === "session_advanced");
     if (executed.isSettled) this.removeSubmission(executed);
     if (!advance) return;
@@ -99,6 +112,16 @@ export class Session {
     for (const { id } of submission.versions) this.versions.delete(bytesToHex(id));
     this.pendingCancels.removeRequest(submission);
     submission.current = undefined;
+  }
+
+  /** The session's record stays until then: a version executes after the verified block, and before its expiry. */
+  private computeDeadlineMs({ payload, cancelDeadlineMs, expiryMs }: Submission, clock: Clock): number {
+    const { maxLifetimeMs } = this.options;
+    if (this.isBlockRecent(clock)) return clock.blockTimeMs + maxLifetimeMs;
+    return Math.min(
+      payload.cancels.length > 0 ? cancelDeadlineMs : expiryMs,
+      clock.localTimeMs + Math.floor(maxLifetimeMs / 2),
+    );
   }
 
   private selectVersion(submission: Submission, clock: Clock): Version | undefined {
@@ -145,6 +168,15 @@ export class Session {
     let expiryMs =
       actions === NO_ACTIONS || hasOnlyCancels ? nowMs + this.options.cancelLifetimeMs : submission.expiryMs;
     expiryMs = Math.min(expiryMs, hasOnlyCancels ? submission.cancelDeadlineMs : submission.deadlineMs);
+    if (submission.deadlineMs > clock.blockTimeMs + this.options.maxLifetimeMs) {
+      // Without a recent block, only a version that expires at the deadline leaves a record that outlasts the others.
+      return (
+        usable ??
+        (submission.deadlineMs < minExpiryMs
+          ? undefined
+          : this.signVersion(submission, actions, after, submission.deadlineMs))
+      );
+    }
     while (versions.some((version) => version.expiryMs === expiryMs)) expiryMs--;
     return expiryMs < minExpiryMs ? usable : this.signVersion(submission, actions, after, expiryMs);
   }

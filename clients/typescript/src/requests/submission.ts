@@ -1,4 +1,4 @@
-import type { Action, RefusedFrame } from "../encoding/records.js";
+import type { Action, Event, RefusedFrame } from "../encoding/records.js";
 import { describeValue } from "../errors.js";
 import { OutcomeUnknownError, RequestFailedError, type Result } from "./outcomes.js";
 import type { Payload } from "./payload.js";
@@ -60,6 +60,15 @@ export class Submission {
 
   hasPendingCancels(blockTimeMs: number): boolean {
     return this.payload.isOrdered && this.cancels.length > 0 && blockTimeMs <= this.cancelDeadlineMs;
+  }
+
+  /** The rejection of an appended schedule, whose time has passed, concerns no action of the caller. */
+  reportResult(result: Result): void {
+    const { callerActionCount } = this.payload;
+    const isAppended = (event: Event) => event.type === "action_rejected" && event.actionIndex === callerActionCount;
+    if (callerActionCount < this.payload.actions.length)
+      result.events = result.events.filter((event) => !isAppended(event));
+    this.reportOutcome(result);
   }
 
   /** Only the first outcome counts. */

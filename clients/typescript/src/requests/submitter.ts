@@ -4,6 +4,7 @@ import { UnavailableError } from "../errors.js";
 import { addAbortListener, waitForDelay } from "../network/abort.js";
 import type { Endpoints } from "../network/endpoints.js";
 import { fetchState } from "../queries/state.js";
+import { fetchLaggingUrls } from "./lagging.js";
 import type { Result } from "./outcomes.js";
 import { Payload } from "./payload.js";
 import { Sender } from "./sender.js";
@@ -14,6 +15,8 @@ import { listCheckableCancels, readCancelTargets, removeVoidCancels } from "./vo
 
 const CHECK_INTERVAL_MS = 50;
 const VOID_CHECK_INTERVAL_MS = 500;
+/** The endpoints are asked for their status after each such time without a usable one, or without a recent block. */
+const STATUS_INTERVAL_MS = 500;
 /** The event loop sends and receives after this many signatures. */
 const SIGNING_BATCH_SIZE = 600;
 
@@ -28,6 +31,7 @@ export class Submitter {
   private timer: ReturnType<typeof setTimeout> | undefined;
   private signingTimer: ReturnType<typeof setTimeout> | undefined;
   private isCheckingCancels = false;
+  private statusTimeMs = Infinity;
 
   constructor(
     private readonly endpoints: Endpoints,
@@ -77,6 +81,7 @@ export class Submitter {
         new Submission(payload, nowMs, expiryMs, nowMs + verifier.genesis.maxRequestLifetimeMs, onOutcome),
       );
       if (this.unsigned.length === 1) queueMicrotask(() => this.startSending());
+      if (!this.timer) this.statusTimeMs = nowMs + STATUS_INTERVAL_MS;
       this.timer ??= setTimeout(() => this.checkTimeouts(), CHECK_INTERVAL_MS);
     });
   }
@@ -87,7 +92,7 @@ export class Submitter {
     const isUndecided = [...this.unsigned, ...this.session.submissions].some(
       (submission) => submission.payload.schedule,
     );
-    return isUndecided ? new Payload([...payload.actions, this.latestSchedule]) : payload;
+    return isUndecided ? new Payload([...payload.actions, this.latestSchedule], payload.actions.length) : payload;
   }
 
   private startSending(): void {
@@ -100,16 +105,35 @@ export class Submitter {
     const clock = this.sender.readClock();
     const { target } = this.sender.pool;
     if (!target || this.unsigned.length === 0) return;
-    if (clock.localTimeMs - clock.blockTimeMs > this.endpoints.verifier.genesis.maxRequestLifetimeMs / 2) {
+    if (!this.session.isBlockRecent(clock) && !this.sender.pool.laggingUrls.includes(target.url)) {
       target.close(new UnavailableError("the latest verified block is too old by the local clock"));
       return;
     }
-    const submissions = this.unsigned.splice(0, SIGNING_BATCH_SIZE);
-    this.sender.submitVersions(
-      submissions.flatMap((submission) => this.session.addSubmission(submission, clock) ?? []),
-    );
+    const versions = [];
+    let count = 0;
+    for (const submission of this.unsigned.slice(0, SIGNING_BATCH_SIZE)) {
+      if (!this.session.canAddSubmission(submission, clock)) break;
+      versions.push(this.session.addSubmission(submission, clock) ?? []);
+      count++;
+    }
+    this.unsigned.splice(0, count);
+    this.sender.submitVersions(versions.flat());
     clearTimeout(this.signingTimer);
-    if (this.unsigned.length > 0) this.signingTimer = setTimeout(() => this.sendUnsigned());
+    if (count === SIGNING_BATCH_SIZE) this.signingTimer = setTimeout(() => this.sendUnsigned());
+  }
+
+  private async checkLaggingEndpoints(): Promise<void> {
+    const { pool } = this.sender;
+    if (pool.target?.isReady && this.session.isBlockRecent(this.sender.readClock())) {
+      pool.laggingUrls = [];
+      this.statusTimeMs = Date.now() + STATUS_INTERVAL_MS;
+    } else if (Date.now() >= this.statusTimeMs) {
+      this.statusTimeMs = Infinity;
+      const urls = await fetchLaggingUrls(this.endpoints);
+      pool.laggingUrls = this.undecidedCount > 0 ? urls : [];
+      this.statusTimeMs = Date.now() + STATUS_INTERVAL_MS;
+      this.startSending();
+    }
   }
 
   private async checkStalledCancels(): Promise<void> {
@@ -141,7 +165,11 @@ export class Submitter {
       }
     }
     this.unsigned = this.unsigned.filter((submission) => !submission.isSettled || submission.hasPendingCancels(nowMs));
-    if (this.undecidedCount > 0) this.sender.checkTimeouts();
+    if (this.undecidedCount > 0) {
+      this.sender.checkTimeouts();
+      this.sendUnsigned();
+      void this.checkLaggingEndpoints();
+    }
     if (this.undecidedCount === 0) this.sender.stopSending();
     this.timer = this.undecidedCount > 0 ? setTimeout(() => this.checkTimeouts(), CHECK_INTERVAL_MS) : undefined;
   }

@@ -24,6 +24,16 @@ test("a cancel is sent although no proof is current", async (context) => {
   assert.equal((await client.executeActions(CANCEL_ALL)).events[0].type, "cancel_all_accepted");
 });
 
+test("a cancel_all reports no rejection of a schedule that the client appended", async (context) => {
+  const client = await openFundedClient(context);
+  client.executeActions({ type: "schedule_cancel_all", deadlineMs: 1n }).catch(() => undefined);
+  const { events } = await client.executeActions(CANCEL_ALL);
+  assert.deepEqual(
+    events.map(({ type }) => type),
+    ["cancel_all_accepted", "session_advanced"],
+  );
+});
+
 test("a refused request keeps the connections, and waits for retryAfterMs", async (context) => {
   const key = await Key.generateRandom();
   await openFundedClient(context, { key });
