@@ -15,4 +15,4 @@ The comparison showed two more differences. A payment keeps its `after`, so the 
 is catching up, which proves no recent block; `test_cancels_through_lagging_node.py` now runs that case with all three clients.
 
 `cancels.test.js` and the test of a long backlog in `session.test.js` fail without the fix. The scenarios of `test_request_order.py` and `test_stalled_cancels.py` now run against this client too.
-The cost is that a connection stays open for 10 s after its last use.
+The cost is that a connection stays open for 10 s after its last use. In 18 alternating bursts each, 5,000 orders took 0.50 to 0.93 s before, and 0.62 to 0.94 s after.

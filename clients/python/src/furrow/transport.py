@@ -53,6 +53,10 @@ class NotAnApiError(ProtocolError):
     """The endpoint answers, but not with the client API."""
 
 
+class NoWebSocketError(NotAnApiError):
+    """The endpoint has a status, but has never completed a WebSocket handshake."""
+
+
 class WrongChainError(ProtocolError):
     """The endpoint reports another chain id than the genesis."""
 
@@ -173,6 +177,9 @@ class Transport:
         self._session: aiohttp.ClientSession | None = None
         self._checked_endpoints: dict[str, _CheckedStatus] = {}
         self._configuration_errors: dict[str, Exception] = {}
+        # Those that have ever given this chain's status, and those that have ever completed a WebSocket handshake.
+        self._api_endpoints: set[str] = set()
+        self._socket_endpoints: set[str] = set()
 
     def check_event_loop(self) -> None:
         """Raises InvalidInputError on any event loop but that of the first call, where a wait would never end."""
@@ -197,7 +204,9 @@ class Transport:
         self.ranking.demote_endpoint(endpoint)
         self._checked_endpoints.pop(endpoint, None)
         self._configuration_errors.pop(endpoint, None)
-        if isinstance(error, NotAnApiError | WrongChainError | aiohttp.ClientSSLError):
+        # A reverse proxy can give any answer, or another certificate, while it or its node restarts.
+        is_wrong_url = isinstance(error, NotAnApiError | aiohttp.ClientSSLError) and endpoint not in self._api_endpoints
+        if is_wrong_url or isinstance(error, NoWebSocketError | WrongChainError):
             self._configuration_errors[endpoint] = error
 
     def record_size_excess(self, endpoint: str, size_scale: int) -> None:
@@ -230,6 +239,7 @@ class Transport:
         is_stalled = progress.is_stalled(self.genesis)
         self._checked_endpoints[endpoint] = _CheckedStatus(time.monotonic(), is_stalled, progress)
         self._configuration_errors.pop(endpoint, None)
+        self._api_endpoints.add(endpoint)
         return status
 
     def is_stalled(self, endpoint: str) -> bool:
@@ -284,13 +294,20 @@ class Transport:
         async with asyncio.timeout(self.settings.failover_timeout_s):
             await self._refresh_status(endpoint)
             try:
-                return await self._get_session().ws_connect(
+                socket = await self._get_session().ws_connect(
                     endpoint + "/v1/ws", protocols=[SUBPROTOCOL], max_msg_size=max_message_bytes, autoping=False
                 )
             except aiohttp.WSServerHandshakeError as error:
-                if error.status >= HTTPStatus.TOO_MANY_REQUESTS:
+                if error.status >= HTTPStatus.TOO_MANY_REQUESTS or endpoint in self._socket_endpoints:
                     raise
-                raise NotAnApiError(f"it answers the WebSocket handshake with HTTP status {error.status}") from None
+                message = f"it answers the WebSocket handshake with HTTP status {error.status}"
+                raise NoWebSocketError(message) from None
+            except NotAnApiError as error:  # A redirect.
+                if endpoint in self._socket_endpoints:
+                    raise
+                raise NoWebSocketError(str(error)) from None
+        self._socket_endpoints.add(endpoint)
+        return socket
 
     async def close(self) -> None:
         self.is_closed = True
