@@ -56,9 +56,13 @@ struct Globals {
   TriggerId last_trigger_id;
   AccountId trigger_account_cursor;  // The next account whose trigger orders have their capital checked.
   MarketId trigger_market_cursor;    // The next market whose turn it is to fire a trigger order.
-  std::array<std::uint8_t, 98> reserved;
+  std::uint16_t rules_version;       // Of the last block. Version 5 leaves it 0, so test it with has_rules().
+  std::array<std::uint8_t, 96> reserved;
   FURROW_RECORD(Globals, net_deposits, insurance_fund_change, funding_balance, last_order_id, last_trade_id, height,
                 time_ms, last_trade_height, last_price_height, upgrade_height, last_withdrawal_id)
+
+  // Returns whether the rules that `first_version` introduced apply. That is above kMinRulesVersion.
+  [[nodiscard]] bool has_rules(std::uint32_t first_version) const { return rules_version >= first_version; }
 };
 static_assert(sizeof(Globals) == 256);
 

@@ -5,7 +5,7 @@
 namespace furrow::exchange {
 
 // The rules versions that this directory executes. All have the same state layout. A rule that a version changes tests
-// BlockOptions::rules_version, so that the blocks of the earlier versions keep their results.
+// Globals::has_rules(), so that the blocks of the earlier versions keep their results.
 inline constexpr std::uint32_t kMinRulesVersion = 5;
 inline constexpr std::uint32_t kMaxRulesVersion = 6;
 

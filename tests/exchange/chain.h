@@ -18,6 +18,7 @@ struct TestBlock {
   bool is_request_log_congested = false;
   UnixTimeMs session_lifetime_ms = 2'000;
   std::optional<UpdateExchange> update;  // For the next block. An invalid one is ignored.
+  std::uint32_t rules_version = kMaxRulesVersion;
 };
 
 [[nodiscard]] PublicKey make_key(std::uint64_t number);
