@@ -51,6 +51,15 @@ Rejection check_trigger_limits(BlockContext& block, AccountHandle account, Marke
   return std::nullopt;
 }
 
+// An entry fills near the mark price, or else waits until that has come to its own `entry_price`.
+Rejection check_exit_price(const State& state, const TriggerOrder& exit, Price entry_price) {
+  const Price mark_price = state.markets.get_market(kNewestLayer, exit.get_market()).mark_price;
+  const bool fills_near_mark = is_more_aggressive(get_opposite_side(exit.get_side()), entry_price, mark_price);
+  if (exit.compute_overshoot(fills_near_mark ? mark_price : entry_price) >= 0)
+    return RejectReason::trigger_price_reached;
+  return std::nullopt;
+}
+
 }  // namespace
 
 Rejection execute_action(BlockContext& block, const ActionContext& context, const PlaceTriggerOrder& action) {
@@ -61,6 +70,9 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
   if (const Rejection rejection = check_market_restrictions(market, action.is_reduce_only)) return rejection;
   if (action.quantity ? action.quantity->value == 0 || *action.quantity > kMaxOrderQuantity : !action.is_reduce_only)
     return RejectReason::invalid_quantity;
+  // A due schedule removes it like a resting order, so it may not wait without one either.
+  if (context.schedule_rejection && !action.is_reduce_only && block.globals.has_rules(6))
+    return context.schedule_rejection;
   if (const Rejection rejection = check_terms(block, account.id, action)) return rejection;
   TriggerOrder order = make_trigger_order(context, action.market, action.side, action);
   order.lots = action.quantity.value_or(Quantity{}).value;
@@ -83,9 +95,6 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
   if (terms.empty() || terms.size() > kMaxExitCount || (terms.size() == 2 && terms[0].kind == terms[1].kind))
     return RejectReason::invalid_exits;
   if (!is_valid_price(action.price)) return RejectReason::invalid_price;
-  // An entry fills near the mark price, or else waits until that has come to its own price.
-  const Price mark_price = state.markets.get_market(kNewestLayer, action.market).mark_price;
-  const Price entry_price = is_more_aggressive(action.side, action.price, mark_price) ? mark_price : action.price;
   boost::container::static_vector<TriggerOrder, kMaxExitCount> exits;
   for (const ExitOrder& exit : terms) {
     if (const Rejection rejection = check_terms(block, context.account.id, exit)) return rejection;
@@ -95,7 +104,7 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
     }
     TriggerOrder& order =
         exits.emplace_back(make_trigger_order(context, action.market, get_opposite_side(action.side), exit));
-    if (order.compute_overshoot(entry_price) >= 0) return RejectReason::trigger_price_reached;
+    if (const Rejection rejection = check_exit_price(state, order, action.price)) return rejection;
     order.entry_client_order_id = action.client_order_id;
     order.first_exit_id = block.globals.last_trigger_id + 1;
     order.is_exit = order.has_open_entry = 1;
@@ -110,6 +119,17 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
       block.state.trigger_orders.find_by_client_id(kNewestLayer, context.account.id, action.client_order_id);
   if (slot == kNoSlot) return execute_action(block, context, CancelOrder{action.client_order_id});
   cancel_trigger_order(block, slot, CancelReason::requested, context.index);
+  return std::nullopt;
+}
+
+Rejection check_replaced_entry(const BlockContext& block, const Order& entry) {
+  if (!block.globals.has_rules(6)) return std::nullopt;
+  const TriggerOrders& orders = block.state.trigger_orders;
+  for (const Slot slot : orders.list_market_orders(entry.account, entry.get_market())) {
+    const TriggerOrder& order = orders.get_order(kNewestLayer, slot);
+    if (!is_exit_of(order, entry)) continue;
+    if (const Rejection rejection = check_exit_price(block.state, order, entry.price)) return rejection;
+  }
   return std::nullopt;
 }
 

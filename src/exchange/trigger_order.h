@@ -15,6 +15,11 @@ inline constexpr std::size_t kMaxOpeningTriggerOrdersPerAccount = 128;
   return order.is_reduce_only == 0 || order.has_open_entry != 0;
 }
 
+// Both belong to one account.
+[[nodiscard]] inline bool is_exit_of(const TriggerOrder& order, const Order& entry) {
+  return order.has_open_entry != 0 && order.entry_client_order_id == entry.client_order_id;
+}
+
 [[nodiscard]] inline TriggerOrderInfo describe_trigger_order(const TriggerOrder& order) {
   TriggerOrderInfo info{.trigger_id = order.id,
                         .client_order_id = order.client_order_id,

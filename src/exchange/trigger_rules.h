@@ -15,6 +15,9 @@ namespace furrow::exchange {
 [[nodiscard]] Rejection execute_action(BlockContext& block, const ActionContext& context,
                                        const CancelTriggerOrder& action);
 
+// Repeats the check of its exits' prices for `entry`, which has the price of its replacement.
+[[nodiscard]] Rejection check_replaced_entry(const BlockContext& block, const Order& entry);
+
 // Assigns the trigger ids of an admitted entry's `exits`, and stores them.
 void add_exits(BlockContext& block, AccountHandle account, std::span<const TriggerOrder> exits);
 
@@ -33,8 +36,9 @@ void cancel_trigger_order(BlockContext& block, Slot slot, CancelReason reason,
                           std::optional<ActionIndex> action_index = std::nullopt);
 void resize_exit(BlockContext& block, AccountHandle account, Slot slot, std::uint64_t lots);
 
-// These two are for an order with `has_exits`.
-void record_entry_fill(BlockContext& block, AccountHandle account, const Order& entry, Quantity quantity);
+// Follows the fills of `quantity` of `order`, and updates the trigger orders that they enlarge.
+void enlarge_trigger_orders(BlockContext& block, AccountHandle account, const Order& order, Quantity quantity);
+// For an order with `has_exits`.
 void end_entry(BlockContext& block, const Order& entry);
 
 // Follows the account's fills in `market`, so that no reduce-only trigger order outlasts the position that it protects.

@@ -10,7 +10,21 @@ template <typename Visitor>
 void visit_exits(const TriggerOrders& orders, const Order& entry, const Visitor& visit) {
   for (const Slot slot : orders.list_market_orders(entry.account, entry.get_market())) {
     const TriggerOrder& order = orders.get_order(kNewestLayer, slot);
-    if (order.has_open_entry != 0 && order.entry_client_order_id == entry.client_order_id) visit(slot, order.lots);
+    if (is_exit_of(order, entry)) visit(slot, order.lots);
+  }
+}
+
+// The owner's exemption from the loss budget does not cover lots that a trade key adds to the owner's trigger order.
+// `order` has just filled `quantity`.
+void budget_enlarged_orders(State& state, const Order& order, Quantity quantity) {
+  const Side closing_side = get_opposite_side(order.get_side());
+  const Quantity position = state.positions.get_reducible_quantity(order.account, order.get_market(), closing_side);
+  for (const Slot slot : state.trigger_orders.list_market_orders(order.account, order.get_market())) {
+    const TriggerOrder& trigger = state.trigger_orders.get_order(kNewestLayer, slot);
+    if (trigger.is_from_trade_key != 0 || trigger.is_reduce_only == 0 || trigger.get_side() != closing_side) continue;
+    const bool was_limited_by_position = trigger.lots == 0 || trigger.lots + quantity.value > position.value;
+    if ((order.has_exits != 0 && is_exit_of(trigger, order)) || (trigger.is_active() && was_limited_by_position))
+      state.trigger_orders.set_budgeted(slot);
   }
 }
 
@@ -49,9 +63,11 @@ void resize_exit(BlockContext& block, AccountHandle account, Slot slot, std::uin
       TriggerOrderResized{account.allocate_stamp(), describe_trigger_order(orders.get_order(kNewestLayer, slot))});
 }
 
-void record_entry_fill(BlockContext& block, AccountHandle account, const Order& entry, Quantity quantity) {
-  if (quantity.value == 0) return;
-  visit_exits(block.state.trigger_orders, entry,
+void enlarge_trigger_orders(BlockContext& block, AccountHandle account, const Order& order, Quantity quantity) {
+  if (quantity.value == 0 || !block.state.trigger_orders.has_orders(*account.record)) return;
+  if (order.is_from_trade_key != 0 && block.globals.has_rules(6)) budget_enlarged_orders(block.state, order, quantity);
+  if (order.has_exits == 0) return;
+  visit_exits(block.state.trigger_orders, order,
               [&](Slot slot, std::uint64_t lots) { resize_exit(block, account, slot, lots + quantity.value); });
 }
 

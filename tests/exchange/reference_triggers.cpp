@@ -63,6 +63,11 @@ void ReferenceModel::cancel_opening_triggers(AccountId id, std::optional<MarketI
   }
 }
 
+bool ReferenceModel::is_reached_by_entry(const ModelTrigger& exit, Price entry_price) const {
+  const std::int64_t sign = -get_sign(exit.side);
+  return get_overshoot(exit, sign * std::min(sign * entry_price.value, sign * get_mark(exit.market))) >= 0;
+}
+
 void ReferenceModel::add_trigger(ModelTrigger order, std::optional<ActionIndex> index) {
   evict_marked_order(order.account, order.client_order_id, false);
   order.trigger_id = last_trigger_id_ = last_trigger_id_ + 1;
@@ -77,6 +82,7 @@ ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const PlaceTr
   if (action.quantity == Quantity{} || action.quantity > kMaxOrderQuantity ||
       (!action.quantity && !action.is_reduce_only))
     return RejectReason::invalid_quantity;
+  if (rules_version_ >= 6 && !action.is_reduce_only && schedule_outcome_) return schedule_outcome_;
   const ModelTrigger order{{{},
                             action.client_order_id,
                             action.market,
@@ -103,8 +109,6 @@ ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const PlaceBr
   for (const ExitOrder& exit : action.exits) kinds.insert(exit.kind);
   if (kinds.empty() || kinds.size() != action.exits.size()) return RejectReason::invalid_exits;
   if (!is_in_range(action.price)) return RejectReason::invalid_price;
-  const std::int64_t sign = get_sign(action.side);
-  const std::int64_t entry_price = sign * std::min(sign * action.price.value, sign * get_mark(action.market));
   std::set<ClientOrderId> ids{action.client_order_id};
   std::vector<ModelTrigger> exits;
   for (const ExitOrder& exit : action.exits) {
@@ -124,7 +128,7 @@ ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const PlaceBr
     exits.back().bracket_number = exits.front().bracket_number;
     if (const Outcome outcome = check_trigger_terms(exits.back())) return outcome;
     if (!ids.insert(exit.client_order_id).second) return RejectReason::duplicate_client_order_id;
-    if (get_overshoot(exits.back(), entry_price) >= 0) return RejectReason::trigger_price_reached;
+    if (is_reached_by_entry(exits.back(), action.price)) return RejectReason::trigger_price_reached;
   }
   if (const Outcome outcome = check_trigger_limits(id, action.market, exits.size(), true)) return outcome;
   return place_order(id,
@@ -167,6 +171,15 @@ std::optional<OrderId> ReferenceModel::find_entry(std::uint64_t bracket_number) 
 }
 
 void ReferenceModel::add_exit_lots(const ModelOrder& entry, std::uint64_t lots) {
+  if (rules_version_ >= 6 && entry.is_from_trade_key && lots > 0) {
+    for (const TriggerId id : list_triggers(entry.account, entry.market)) {
+      ModelTrigger& order = triggers_[id];
+      const Integer old_position = Integer{get_reducible_lots(entry.account, entry.market, order.side)} - lots;
+      const bool is_exit = entry.bracket_number != 0 && order.bracket_number == entry.bracket_number;
+      const bool grows = order.quantity != Quantity{} && (!order.quantity || order.quantity->value > old_position);
+      if (order.is_reduce_only && order.side != entry.side && (is_exit || grows)) order.is_from_trade_key = true;
+    }
+  }
   for (const TriggerId id : list_exits(entry.bracket_number)) resize_exit(id, triggers_[id].quantity.value() + lots);
 }
 

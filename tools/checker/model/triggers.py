@@ -83,6 +83,16 @@ class Triggers(Orders):
         min_equity = (account.live_order_count + count + new_count) * self.equity_per_order
         return None if self.valuator.has_equity(account, min_equity) else "insufficient_margin"
 
+    def is_reached_by_entry(self, trigger: Trigger, entry_price: int) -> bool:
+        select_price = min if trigger.info["side"] == SELL else max
+        return trigger.compute_overshoot(select_price(entry_price, self.markets[trigger.info["market"]].mark)) >= 0
+
+    def admit_order(self, order: Order, can_rest: bool, old: Order | None) -> str | None:
+        exits = self.list_exits(order.account, order.market.index, order.bracket_number)
+        if self.rules_version >= 6 and any(self.is_reached_by_entry(trigger, order.price) for trigger in exits):
+            return "trigger_price_reached"
+        return super().admit_order(order, can_rest, old)
+
     def add_trigger(self, trigger: Trigger, action_index: int | None) -> None:
         self.evict_cancelled_order(trigger.account, trigger.info["client_order_id"], False)
         trigger.info["trigger_id"] = self.last_trigger_id = self.last_trigger_id + 1
@@ -111,6 +121,8 @@ class Triggers(Orders):
             return reason
         if not (info["is_reduce_only"] if info["quantity"] is None else 1 <= info["quantity"] <= MAX_QUANTITY):
             return "invalid_quantity"
+        if self.rules_version >= 6 and self.schedule_rejection and not info["is_reduce_only"]:
+            return self.schedule_rejection
         trigger, market = Trigger(account, info, self.is_signed_by_trade_key), self.markets[info["market"]]
         if reason := self.check_terms(account, info):
             return reason
@@ -141,7 +153,6 @@ class Triggers(Orders):
             return "invalid_exits"
         if not 1 <= price <= MAX_PRICE:
             return "invalid_price"
-        entry_price = (max if side == SELL else min)(price, self.markets[market_index].mark)
         common = {"market": market_index, "side": 1 - side, "quantity": 0, "is_reduce_only": 1}
         common["entry_client_order_id"] = client_order_id
         self.bracket_count += 1
@@ -155,7 +166,7 @@ class Triggers(Orders):
             if trigger.info["client_order_id"] in used_ids:
                 return "duplicate_client_order_id"
             used_ids.add(trigger.info["client_order_id"])
-            if trigger.compute_overshoot(entry_price) >= 0:
+            if self.is_reached_by_entry(trigger, price):
                 return "trigger_price_reached"
         if reason := self.check_trigger_limits(account, market_index, len(triggers), True):
             return reason
@@ -216,7 +227,22 @@ class Triggers(Orders):
         self.cancel_inactive_exits(order)
         super().cancel_open_order(order, reason, action_index)
 
+    def budget_enlarged_triggers(self, order: Order, lots: int) -> None:
+        old_position = order.account.get_reducible(order.market, 1 - order.side) - lots
+        for trigger in self.list_triggers(order.account, order.market.index):
+            quantity = trigger.info["quantity"]
+            grows = (
+                quantity is None
+                or quantity > max(0, old_position)
+                or 0 < order.bracket_number == trigger.bracket_number
+            )
+            trigger.is_from_trade_key |= bool(
+                grows and trigger.info["is_reduce_only"] and trigger.info["side"] != order.side
+            )
+
     def add_exit_lots(self, entry: Order, lots: int) -> None:
+        if self.rules_version >= 6 and entry.is_from_trade_key and lots:
+            self.budget_enlarged_triggers(entry, lots)
         for trigger in self.list_exits(entry.account, entry.market.index, entry.bracket_number):
             self.resize_exit(trigger, trigger.info["quantity"] + lots)
 
