@@ -78,7 +78,8 @@ template <typename Source>
     } else if (const auto* revocation = std::get_if<RevokeTradeKey>(&action)) {
       revokes_key |= is_signed_by_owner(request) && state.accounts.has_trade_key(source, id, revocation->trade_key);
     } else if (std::holds_alternative<CancelAll>(action)) {
-      cancels_all = state.accounts.get_account(source, id).order_count != 0;
+      cancels_all = state.accounts.get_account(source, id).order_count != 0 ||
+                    (source.get(state.globals, 0).has_rules(6) && state.trigger_orders.has_opening_orders(source, id));
     } else if (!is_cancel(action)) {
       return false;
     }

@@ -140,6 +140,7 @@ struct ActionContext {
   Rejection schedule_rejection;          // Of the request's latest ScheduleCancelAll.
   const PublicKey* trade_key = nullptr;  // The signer, unless that is the owner key or the parent's.
   const PublicKey* signer = nullptr;     // Null for a trigger order that fires.
+  bool is_after_cancel_all = false;      // Of this request, with no revocation since. It only saves a search.
 };
 
 }  // namespace furrow::exchange

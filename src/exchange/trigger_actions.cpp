@@ -7,7 +7,9 @@ namespace {
 constexpr std::size_t kMaxExitCount = 2;
 
 // `terms` is a PlaceTriggerOrder or an ExitOrder. The result is reduce-only, for the whole position, and has no id.
-TriggerOrder make_trigger_order(const ActionContext& context, MarketId market, Side side, const auto& terms) {
+TriggerOrder make_trigger_order(const BlockContext& block, const ActionContext& context, MarketId market, Side side,
+                                const auto& terms) {
+  const bool has_tag = context.trade_key != nullptr && block.globals.has_rules(6);
   return {.client_order_id = terms.client_order_id,
           .trigger_price = terms.trigger_price,
           .limit_price = terms.limit_price.value_or(Price{}),
@@ -17,7 +19,8 @@ TriggerOrder make_trigger_order(const ActionContext& context, MarketId market, S
           .is_sell = static_cast<std::uint8_t>(side == Side::sell),
           .is_take_profit = static_cast<std::uint8_t>(terms.kind == TriggerKind::take_profit),
           .is_reduce_only = 1,
-          .is_from_trade_key = static_cast<std::uint8_t>(context.trade_key != nullptr)};
+          .is_from_trade_key = static_cast<std::uint8_t>(context.trade_key != nullptr),
+          .trade_key_tag = has_tag ? compute_trade_key_tag(*context.trade_key) : std::uint16_t{0}};
 }
 
 Rejection check_terms(const BlockContext& block, AccountId account, const auto& terms) {
@@ -74,7 +77,7 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
   if (context.schedule_rejection && !action.is_reduce_only && block.globals.has_rules(6))
     return context.schedule_rejection;
   if (const Rejection rejection = check_terms(block, account.id, action)) return rejection;
-  TriggerOrder order = make_trigger_order(context, action.market, action.side, action);
+  TriggerOrder order = make_trigger_order(block, context, action.market, action.side, action);
   order.lots = action.quantity.value_or(Quantity{}).value;
   order.is_reduce_only = static_cast<std::uint8_t>(action.is_reduce_only);
   // It would otherwise run ahead of the next block's takers.
@@ -103,7 +106,7 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
       return RejectReason::duplicate_client_order_id;
     }
     TriggerOrder& order =
-        exits.emplace_back(make_trigger_order(context, action.market, get_opposite_side(action.side), exit));
+        exits.emplace_back(make_trigger_order(block, context, action.market, get_opposite_side(action.side), exit));
     if (const Rejection rejection = check_exit_price(state, order, action.price)) return rejection;
     order.entry_client_order_id = action.client_order_id;
     order.first_exit_id = block.globals.last_trigger_id + 1;

@@ -15,6 +15,11 @@ inline constexpr std::size_t kMaxOpeningTriggerOrdersPerAccount = 128;
   return order.is_reduce_only == 0 || order.has_open_entry != 0;
 }
 
+// The record has no room for a key. Only the owner chooses the keys, so a thief cannot make two tags equal.
+[[nodiscard]] inline std::uint16_t compute_trade_key_tag(const PublicKey& key) {
+  return static_cast<std::uint16_t>(1 + ((key.bytes[0] + (256U * key.bytes[1])) % UINT16_MAX));
+}
+
 // Both belong to one account.
 [[nodiscard]] inline bool is_exit_of(const TriggerOrder& order, const Order& entry) {
   return order.has_open_entry != 0 && order.entry_client_order_id == entry.client_order_id;

@@ -47,6 +47,15 @@ class TriggerOrders {
   void visit_account_orders(const Source& source, AccountId account, const Visitor& visit) const {
     client_ids_.visit_group(source, get_account_tree(account), account.value, visit);
   }
+  template <typename Source>
+  [[nodiscard]] bool has_opening_orders(const Source& source, AccountId account) const {
+    bool has_orders = false;
+    opening_orders_.visit_entries(source, 0, {account.value, 0}, [&](TreeEntry entry) {
+      has_orders = entry.get_group() == account.value;
+      return false;
+    });
+    return has_orders;
+  }
   // These two list by trigger id.
   [[nodiscard]] std::vector<Slot> list_opening_orders(AccountId account) const;
   [[nodiscard]] MarketSlots list_market_orders(AccountId account, MarketId market) const;

@@ -32,6 +32,9 @@ void add_trigger_order(BlockContext& block, AccountHandle account, TriggerOrder 
 std::uint32_t cancel_opening_trigger_orders(BlockContext& block, AccountHandle account,
                                             std::optional<MarketId> market = std::nullopt);
 
+// Cancels those that a trade key placed which the account no longer has.
+void cancel_revoked_trigger_orders(BlockContext& block, AccountHandle account);
+
 void cancel_trigger_order(BlockContext& block, Slot slot, CancelReason reason,
                           std::optional<ActionIndex> action_index = std::nullopt);
 void resize_exit(BlockContext& block, AccountHandle account, Slot slot, std::uint64_t lots);

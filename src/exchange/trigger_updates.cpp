@@ -56,6 +56,21 @@ std::uint32_t cancel_opening_trigger_orders(BlockContext& block, AccountHandle a
   return static_cast<std::uint32_t>(slots.size());
 }
 
+void cancel_revoked_trigger_orders(BlockContext& block, AccountHandle account) {
+  const TriggerOrders& orders = block.state.trigger_orders;
+  if (!orders.has_orders(*account.record)) return;
+  std::vector<std::uint16_t> valid_tags{0};
+  std::ranges::transform(block.state.accounts.list_trade_keys(kNewestLayer, account.id), std::back_inserter(valid_tags),
+                         compute_trade_key_tag);
+  std::ranges::sort(valid_tags);
+  std::vector<Slot> slots;
+  orders.visit_account_orders(kNewestLayer, account.id, [&](Slot slot) {
+    if (!std::ranges::binary_search(valid_tags, orders.get_order(kNewestLayer, slot).trade_key_tag))
+      slots.push_back(slot);
+  });
+  for (const Slot slot : slots) cancel_trigger_order(block, slot, CancelReason::cancel_all);
+}
+
 void resize_exit(BlockContext& block, AccountHandle account, Slot slot, std::uint64_t lots) {
   TriggerOrders& orders = block.state.trigger_orders;
   orders.set_lots(slot, lots);

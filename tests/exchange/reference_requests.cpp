@@ -100,7 +100,7 @@ bool ReferenceModel::releases_resources(AccountId id, const RequestBody& request
            (has_action(CancelAllInMarket{market}) && std::ranges::none_of(orders, is_older));
   });
   for (const auto& ids : list_triggers_by_client_id(id)) count += has_action(CancelTriggerOrder{ids.first}) ? 1 : 0;
-  if (has_action(CancelAll{}) && !orders.empty()) ++count;
+  if (has_action(CancelAll{}) && (!orders.empty() || (rules_version_ >= 6 && count_opening_triggers(id) > 0))) ++count;
   const bool revokes_key = std::ranges::any_of(
       trade_keys_, [&](const auto& entry) { return entry.first == id && has_action(RevokeTradeKey{entry.second}); });
   if (revokes_key && !is_signed_by_trade_key()) ++count;

@@ -5,6 +5,8 @@ namespace {
 
 bool is_in_range(Price price) { return price.value >= 1 && price <= kMaxPrice; }
 
+int get_key_tag(const PublicKey& key) { return (key.bytes[0] + (256 * key.bytes[1])) % 65'535; }
+
 // Returns by how many ticks `price` has passed the trigger price.
 std::int64_t get_overshoot(const TriggerOrderInfo& order, std::int64_t price) {
   const bool fires_on_fall = (order.side == Side::sell) == (order.kind == TriggerKind::stop_loss);
@@ -63,6 +65,14 @@ void ReferenceModel::cancel_opening_triggers(AccountId id, std::optional<MarketI
   }
 }
 
+void ReferenceModel::cancel_revoked_triggers(AccountId id) {
+  for (const auto& ids : list_triggers_by_client_id(id)) {
+    const std::optional<int> tag = triggers_[ids.second].key_tag;
+    const auto has_tag = [&](const auto& entry) { return entry.first == id && get_key_tag(entry.second) == tag; };
+    if (tag && std::ranges::none_of(trade_keys_, has_tag)) cancel_trigger(ids.second, CancelReason::cancel_all);
+  }
+}
+
 bool ReferenceModel::is_reached_by_entry(const ModelTrigger& exit, Price entry_price) const {
   const std::int64_t sign = -get_sign(exit.side);
   return get_overshoot(exit, sign * std::min(sign * entry_price.value, sign * get_mark(exit.market))) >= 0;
@@ -70,6 +80,8 @@ bool ReferenceModel::is_reached_by_entry(const ModelTrigger& exit, Price entry_p
 
 void ReferenceModel::add_trigger(ModelTrigger order, std::optional<ActionIndex> index) {
   evict_marked_order(order.account, order.client_order_id, false);
+  const bool is_new = order.trigger_id == TriggerId{};
+  if (is_new && rules_version_ >= 6 && is_signed_by_trade_key()) order.key_tag = get_key_tag(request_->signer);
   order.trigger_id = last_trigger_id_ = last_trigger_id_ + 1;
   order.is_from_trade_key = is_signed_by_trade_key();
   triggers_[order.trigger_id] = order;

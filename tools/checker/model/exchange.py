@@ -141,9 +141,10 @@ class Exchange(Changes):
                 orders = [order for order in account.orders.values() if order.market.index == fields[0]]
                 if orders:
                     released.add(min(orders, key=lambda order: order.id))
-            elif (name == "CancelAll" and account.orders) or (
-                name == "RevokeTradeKey" and is_owner and fields[0] in account.trade_keys
-            ):
+            elif name == "CancelAll":
+                if account.orders or (self.rules_version >= 6 and self.list_opening_triggers(account)):
+                    released.add(name)
+            elif name == "RevokeTradeKey" and is_owner and fields[0] in account.trade_keys:
                 released.add(name)
         return 0 < len(actions) <= 2 * len(released)
 

@@ -16,12 +16,17 @@ MAX_OPENING_COUNT = 128
 PARTS_PER_MILLION = 1_000_000
 
 
+def compute_key_tag(key: bytes) -> int:
+    return int.from_bytes(key[:2], "little") % 65_535
+
+
 @dataclass(slots=True, eq=False)
 class Trigger:
     account: Account
     info: Record  # A TriggerOrderInfo.
     is_from_trade_key: bool
     bracket_number: int = 0
+    key_tag: int | None = None
 
     def compute_overshoot(self, price: int) -> int:
         fires_on_fall = (self.info["side"] == SELL) == (self.info["kind"] == STOP_LOSS)
@@ -95,6 +100,8 @@ class Triggers(Orders):
 
     def add_trigger(self, trigger: Trigger, action_index: int | None) -> None:
         self.evict_cancelled_order(trigger.account, trigger.info["client_order_id"], False)
+        if self.rules_version >= 6 and self.is_signed_by_trade_key and "trigger_id" not in trigger.info:
+            trigger.key_tag = compute_key_tag(self.signer)
         trigger.info["trigger_id"] = self.last_trigger_id = self.last_trigger_id + 1
         self.triggers[self.last_trigger_id] = trigger
         trigger.account.trigger_ids[trigger.info["client_order_id"]] = self.last_trigger_id
@@ -198,6 +205,10 @@ class Triggers(Orders):
 
     def cancel_all(self, account: Account, action_index: int) -> None:
         self.cancel_opening_triggers(account)
+        valid_tags = {None, *map(compute_key_tag, account.trade_keys)}
+        for _, trigger_id in sorted(account.trigger_ids.items()):
+            if not self.is_signed_by_trade_key and self.triggers[trigger_id].key_tag not in valid_tags:
+                self.cancel_trigger(self.triggers[trigger_id], "cancel_all")
         super().cancel_all(account, action_index)
 
     def cancel_all_in_market(self, account: Account, action_index: int, market_index: int) -> str | None:
