@@ -46,8 +46,9 @@ void rearm_order(BlockContext& block, AccountHandle account, TriggerOrder order,
                  Price mark_price) {
   const Allowance allowance = block.compute_allowance(*account.record);
   order.trigger_price = order.fires_on_rise() ? mark_price + 1 : mark_price - 1;
-  if (!is_valid_price(order.trigger_price) || allowance.count_available_actions() == 0) return;
-  allowance.charge_actions(*account.record, 1);
+  const auto access = block.globals.has_rules(6) ? Allowance::Access::bucket_and_overdraft : Allowance::Access::bucket;
+  if (!is_valid_price(order.trigger_price) || !allowance.can_pay(1, access)) return;
+  allowance.charge_actions(*account.record, 1, access);
   if (order.lots != 0) order.lots = open_lots;
   order.has_open_entry = 0;
   add_trigger_order(block, account, order);
@@ -80,9 +81,12 @@ void fire_order(BlockContext& block, Slot slot, Price mark_price) {
   const OrderPlaced placed = rejection ? OrderPlaced{} : std::get<OrderPlaced>(block.events.back());
   const std::uint64_t open_lots = action.quantity.value - placed.filled_quantity.value - placed.resting_quantity.value;
   if (order.is_exit != 0) update_other_exit(block, account, order, open_lots);
-  if (order.is_reduce_only != 0 &&
-      std::ranges::any_of(std::span{block.events}.subspan(event_index), is_blocked_by_loss_budget))
-    rearm_order(block, account, order, open_lots, mark_price);
+  // A resting remainder has inherited the client order id.
+  const bool needs_retry =
+      block.globals.has_rules(6)
+          ? open_lots != 0 && placed.resting_quantity.value == 0
+          : std::ranges::any_of(std::span{block.events}.subspan(event_index), is_blocked_by_loss_budget);
+  if (order.is_reduce_only != 0 && needs_retry) rearm_order(block, account, order, open_lots, mark_price);
 }
 
 // One unit is one event.

@@ -73,15 +73,16 @@ std::optional<AccountId> ReferenceModel::admit_request(const RequestBody& reques
   }
   if (is_request_log_congested_ && request.expiry_ms > now_ms_ + 20'000)
     cost += std::min<std::size_t>(((request.expiry_ms - now_ms_) / 1'000) - 20, 256);
-  return try_pay(*id, static_cast<std::int64_t>(cost)) ? id : std::nullopt;
+  const std::vector<Action> payload = list_payload();
+  const bool can_overdraw = std::ranges::all_of(payload, is_release);
+  return try_pay(*id, static_cast<std::int64_t>(cost), can_overdraw, payload.empty() ? 256 : 0) ? id : std::nullopt;
 }
 
-bool ReferenceModel::try_pay(AccountId id, std::int64_t cost) {
-  const std::vector<Action> payload = list_payload();
+bool ReferenceModel::try_pay(AccountId id, std::int64_t cost, bool can_overdraw, std::int64_t kept_count) {
   const std::int64_t available = get_available_actions(id);
-  const std::int64_t paid = std::clamp<std::int64_t>(available - (payload.empty() ? 256 : 0), 0, cost);
+  const std::int64_t paid = std::clamp<std::int64_t>(available - kept_count, 0, cost);
   const std::int64_t overdraft_points = get_overdraft_points(id) + (kActionPoints * (cost - paid));
-  if (paid < cost && (!std::ranges::all_of(payload, is_release) || overdraft_points > 64 * kActionPoints)) return false;
+  if (paid < cost && (!can_overdraw || overdraft_points > 64 * kActionPoints)) return false;
   charge_actions(id, paid);
   accounts_[id.value].overdraft_points = overdraft_points;
   return true;

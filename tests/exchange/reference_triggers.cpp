@@ -242,8 +242,8 @@ void ReferenceModel::fire_trigger(TriggerId trigger_id) {
                  order.is_reduce_only});
   matching_pool_ = taker_pool;
   std::get<TriggerOrderFired>(events_[event_index]).rejection = outcome;
-  if (const auto* placed = std::get_if<OrderPlaced>(&events_.back()))
-    quantity.value -= placed->filled_quantity.value + placed->resting_quantity.value;
+  const OrderPlaced placed = outcome ? OrderPlaced{} : std::get<OrderPlaced>(events_.back());
+  quantity.value -= placed.filled_quantity.value + placed.resting_quantity.value;
   for (const TriggerId id : list_exits(order.bracket_number))
     quantity.value == 0 ? cancel_trigger(id, CancelReason::exit_fired) : resize_exit(id, quantity);
   const bool is_blocked =
@@ -253,9 +253,9 @@ void ReferenceModel::fire_trigger(TriggerId trigger_id) {
       });
   order.trigger_price = offset_mark(order.market, 0);
   order.trigger_price = offset_mark(order.market, get_overshoot(order, mark + 1));
-  if (is_blocked && order.is_reduce_only && get_overshoot(order, mark) < 0 &&
-      get_available_actions(order.account) > 0) {
-    charge_actions(order.account, 1);
+  const bool needs_retry = rules_version_ >= 6 ? quantity.value > 0 && placed.resting_quantity.value == 0 : is_blocked;
+  if (needs_retry && order.is_reduce_only && get_overshoot(order, mark) < 0 &&
+      try_pay(order.account, 1, rules_version_ >= 6)) {
     if (order.quantity) order.quantity = quantity;
     add_trigger(order, std::nullopt);
   }

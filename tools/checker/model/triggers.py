@@ -300,20 +300,29 @@ class Triggers(Orders):
         self.request_work, self.schedule_rejection = self.max_request_work, None
         self.is_signed_by_trade_key = trigger.is_from_trade_key
         fields = market.index, side, price, quantity, info["client_order_id"], time_in_force, info["is_reduce_only"], 0
+        resting_quantity = 0
         if reason := self.place_order(account, NO_ACTION_INDEX, *fields):
             self.events[event_index] = (encode("Event", event | {"rejection": reason}),)
         else:  # The filled and the resting quantity end the OrderPlaced.
-            quantity -= sum(map(int, self.events[-1][-2:]))
+            filled_quantity, resting_quantity = map(int, self.events[-1][-2:])
+            quantity -= filled_quantity + resting_quantity
         for other in self.list_exits(account, market.index, trigger.bracket_number):
             if quantity:
                 self.resize_exit(other, quantity)
             else:
                 self.cancel_trigger(other, "exit_fired")
         blocked_ends = EVENT["RemainderCancelled"], CANCEL_REASON["trade_key_loss_limit"]
-        if info["is_reduce_only"] and any((event[0], event[-1]) == blocked_ends for event in self.events[event_index:]):
+        needs_retry = any((event[0], event[-1]) == blocked_ends for event in self.events[event_index:])
+        if self.rules_version >= 6:
+            needs_retry = quantity > 0 and not resting_quantity
+        if info["is_reduce_only"] and needs_retry:
             info["trigger_price"] = market.mark
             info["trigger_price"] += trigger.compute_overshoot(market.mark + 1)
-            if 1 <= info["trigger_price"] <= MAX_PRICE and self.charge_actions(account, 1):
+            if 1 <= info["trigger_price"] <= MAX_PRICE and (
+                self.charge_with_overdraft(account, 1, 0)
+                if self.rules_version >= 6
+                else self.charge_actions(account, 1)
+            ):
                 info["quantity"] = info["quantity"] and quantity
                 self.add_trigger(trigger, None)
 
