@@ -11,6 +11,7 @@ struct BlockOptions {
   // How long a session's record outlasts its last request: the longest lifetime of a request.
   UnixTimeMs session_lifetime_ms = 60'000;
   std::uint32_t rules_version = kMaxRulesVersion;
+  std::uint32_t detach_pool_count = 50'000;  // See DetachBudget. It is a rule, which only tests lower.
 };
 
 }  // namespace furrow::exchange

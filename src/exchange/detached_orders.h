@@ -6,7 +6,7 @@ namespace furrow::exchange {
 
 // The cancelled or expired orders that a taker has skipped, and that await their removal.
 //
-// Detaching emits no event, so no limit of work applies, and it happens once for each order. Readers derive the books
+// Detaching emits no event, happens once for each order, and is bounded by DetachBudget. Readers derive the books
 // from events, so a detached order stays in their levels until its OrderCancelled.
 class DetachedOrders {
  public:

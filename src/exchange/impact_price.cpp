@@ -55,7 +55,11 @@ class ImpactPriceSearch {
          slot != kNoSlot && !is_new(slot) && lots < max_lots && order_count_ < kMaxOrderCount;
          slot = books_.get_next_order(slot)) {
       if (block_.find_pending_cancel(slot)) {
-        skipped_slots_.push_back(slot);
+        if (block_.globals.has_rules(6)) {
+          ++order_count_;
+        } else {
+          skipped_slots_.push_back(slot);
+        }
         continue;
       }
       ++order_count_;
@@ -101,7 +105,7 @@ class ImpactPriceSearch {
   Side side_;
   Int128 missing_notional_;
   std::uint32_t order_count_ = 0;
-  std::vector<Slot> skipped_slots_;
+  std::vector<Slot> skipped_slots_;                                       // Version 5 detaches them, without a limit.
   boost::unordered_flat_map<std::uint32_t, CountedFills> counted_fills_;  // By account id.
 };
 

@@ -255,7 +255,7 @@ class Liquidator {
     taker.limit_price = compute_close_price(position, taker, lot_loss + values.get_tolerance());
     prefetch_liquidations(position);
     do {
-      if (!has_crossing_order(block_, taker.market, taker.side, taker.limit_price)) {
+      if (find_crossing(block_, taker.market, taker.side, taker.limit_price) != Crossing::maker) {
         deleverage_counterparty(taker, compute_close_price(position, taker, lot_loss));
         continue;
       }

@@ -6,16 +6,23 @@
 
 namespace furrow::exchange {
 
-// Returns whether an order on `side` at `price` would meet an order that is neither cancelled nor expired. That is then
-// the book's first order, because this detaches those before it.
-[[nodiscard]] inline bool has_crossing_order(const BlockContext& block, MarketId market, Side side, Price price) {
+// What an incoming order would meet first.
+enum class Crossing : std::uint8_t {
+  none,
+  maker,    // An order that is neither cancelled nor expired.
+  blocked,  // One that is, and that DetachBudget leaves in the book. Nothing fills behind it in this block.
+};
+
+// For an order on `side` at `price`. What it meets is then the book's first order, because this detaches those before.
+[[nodiscard]] inline Crossing find_crossing(const BlockContext& block, MarketId market, Side side, Price price) {
   Orders& orders = block.state.orders;
   while (orders.get_books().is_crossed_by(market, side, price)) {
     const Slot slot = orders.get_books().get_best_level(market, get_opposite_side(side)).first_order;
-    if (!block.find_pending_cancel(slot)) return true;
+    if (!block.find_pending_cancel(slot)) return Crossing::maker;
+    if (!block.state.detach_budget.try_charge_order(market)) return Crossing::blocked;
     orders.detach_order(slot);
   }
-  return false;
+  return Crossing::none;
 }
 
 // Fills or cancels up to `max_step_count` crossing orders. Returns the reason if a check of the taker stopped it.

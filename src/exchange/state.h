@@ -6,6 +6,7 @@
 #include "exchange/bulk_cancels.h"
 #include "exchange/deposit_approvals.h"
 #include "exchange/deposit_ids.h"
+#include "exchange/detach_budget.h"
 #include "exchange/market_streams.h"
 #include "exchange/orders.h"
 #include "exchange/portfolios.h"
@@ -59,6 +60,7 @@ struct State {
   // Only the store's thread uses the members before `amounts`.
   BlockOptions block_options;
   WorkBudget work_budget;
+  DetachBudget detach_budget;
   WorkCounts work;
   MarketStreamCounter stream_counter;
   BridgeRecords bridge_records;

@@ -19,6 +19,7 @@ struct TestBlock {
   UnixTimeMs session_lifetime_ms = 2'000;
   std::optional<UpdateExchange> update;  // For the next block. An invalid one is ignored.
   std::uint32_t rules_version = kMaxRulesVersion;
+  std::uint32_t detach_pool_count = BlockOptions{}.detach_pool_count;
 };
 
 [[nodiscard]] PublicKey make_key(std::uint64_t number);

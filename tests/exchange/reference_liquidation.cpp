@@ -154,7 +154,7 @@ void ReferenceModel::liquidate_position(AccountId id) {
   const MarketConfig& market = config_.markets[taker.market.value];
   const std::size_t first_event_index = events_.size();
   do {
-    if (list_crossing_orders(taker).empty()) {
+    if (!find_maker(taker)) {
       deleverage_counterparty(taker, get_close_price(taker, -get_lot_gain(taker.market, -get_sign(taker.side))));
     } else {
       review_parties(taker, match_order(taker, {FillKind::liquidation, std::max(0, market.maker_fee_ppm)}).makers);

@@ -136,21 +136,36 @@ std::map<ClientOrderId, OrderId> ReferenceModel::list_account_orders(AccountId i
   return orders;
 }
 
-std::vector<ReferenceModel::ModelOrder> ReferenceModel::list_crossing_orders(const OrderInfo& taker,
-                                                                             bool is_skipped) const {
+std::vector<ReferenceModel::ModelOrder> ReferenceModel::list_crossing_orders(const OrderInfo& taker) const {
   const auto get_signed_price = [&](const OrderInfo& order) {
     return get_sign(taker.side) * std::int64_t{order.price.value};
   };
   std::vector<ModelOrder> orders;
   for (const auto& [order_id, order] : orders_) {
     if (order.market == taker.market && order.side != taker.side &&
-        get_signed_price(order) <= get_signed_price(taker) &&
-        (is_schedule_due(order.account) || !order.is_live() || is_expired(order)) == is_skipped) {
+        get_signed_price(order) <= get_signed_price(taker)) {
       orders.push_back(order);
     }
   }
   std::ranges::stable_sort(orders, {}, get_signed_price);
   return orders;
+}
+
+std::optional<ReferenceModel::ModelOrder> ReferenceModel::find_first_order(const OrderInfo& taker) {
+  for (const ModelOrder& order : list_crossing_orders(taker)) {
+    if (order.is_detached) continue;
+    std::int64_t& share = detach_shares_[taker.market.value];
+    std::int64_t& budget = share > 0 ? share : detach_pool_count_;
+    if (!is_skipped(order) || (rules_version_ >= 6 && budget == 0)) return order;
+    --budget;
+    orders_[order.order_id].is_detached = true;
+  }
+  return std::nullopt;
+}
+
+std::optional<ReferenceModel::ModelOrder> ReferenceModel::find_maker(const OrderInfo& taker) {
+  const std::optional<ModelOrder> order = find_first_order(taker);
+  return order && is_skipped(*order) ? std::nullopt : order;
 }
 
 std::vector<ReferenceModel::ModelOrder> ReferenceModel::list_closing_orders(AccountId id, MarketId market) const {

@@ -1,8 +1,10 @@
 """Resting orders and cancels. An action's method returns the name of its RejectReason, or None on success."""
 
 from bisect import bisect_left, insort
+from collections import Counter
 from collections.abc import Iterator
 from heapq import heappop, heappush, nsmallest
+from itertools import takewhile
 
 from ..codec import Record
 from .state import CANCEL_REASON, EVENT, SIGNS, Account, Event, Market, Order
@@ -12,6 +14,7 @@ MAX_TIME_MS = 2**47
 CANCELS_PER_TURN = 128
 ALL_MARKETS = -1  # The scope of a cancel-all. Any other scope is the index of a market.
 MAX_CLOSING_ORDER_COUNT = 32
+DETACH_POOL_COUNT = 50_000
 
 
 def describe_order(order: Order) -> Event:
@@ -27,6 +30,7 @@ class Book(Work):
         self.last_order_id = 0
         self.cancel_budget = 0
         self.cancel_cursor = 0
+        self.detach_counts: Counter[int | None] = Counter()  # Of this block, by market. None stands for the pool.
         self.cancelled_orders: dict[int, dict[int, set[Order]]] = {}  # By account id and scope.
         self.closing_orders: dict[tuple[int, int], list[Order]] = {}  # The live ones, by account id and market.
         # Heaps, whose obsolete entries are dropped when they reach the top.
@@ -119,12 +123,31 @@ class Book(Work):
     def is_skipped(self, order: Order) -> bool:
         return self.check_fillable(order) in ("cancel_all", "expired")
 
-    def iterate_makers(self, market: Market, side: int, price: int) -> Iterator[Order]:
-        """Yields the orders that `price` on `side` crosses, by priority, except for the skipped ones."""
+    def iterate_attached_orders(self, market: Market, side: int, price: int) -> Iterator[Order]:
+        """Yields the orders that `price` on `side` crosses, by priority, except for the detached ones."""
         for key in reversed(market.level_keys[1 - side]):
             if key < -SIGNS[side] * price:
                 return
-            yield from (order for order in market.levels[key].values() if not self.is_skipped(order))
+            yield from (order for order in market.levels[key].values() if not order.is_detached)
+
+    def try_detach_order(self, order: Order) -> bool:
+        has_share = self.detach_counts[order.market.index] * len(self.markets) < DETACH_POOL_COUNT
+        if self.is_skipped(order) and (
+            has_share or self.detach_counts[None] < DETACH_POOL_COUNT or self.rules_version < 6
+        ):
+            self.detach_counts[order.market.index if has_share else None] += 1
+            order.is_detached = True
+        return order.is_detached
+
+    def crosses_book(self, market: Market, side: int, price: int) -> bool:
+        return not all(map(self.try_detach_order, self.iterate_attached_orders(market, side, price)))
+
+    def iterate_makers(self, market: Market, side: int, price: int) -> Iterator[Order]:
+        """Detaches the skipped orders on its way, and ends at one that the budget leaves in the book."""
+        orders = (
+            order for order in self.iterate_attached_orders(market, side, price) if not self.try_detach_order(order)
+        )
+        return takewhile(lambda order: not self.is_skipped(order), orders)
 
     def find_maker(self, market: Market, side: int, price: int) -> Order | None:
         return next(self.iterate_makers(market, side, price), None)
@@ -132,7 +155,7 @@ class Book(Work):
     def remove_skipped_orders(self, market: Market, side: int, price: int, max_count: int) -> int:
         """Returns the number of removed orders, which is 0 while `price` crosses an order that is not skipped."""
         count = 0
-        if not self.find_maker(market, side, price):
+        if not self.crosses_book(market, side, price):
             while count < max_count and market.is_crossed_by(side, price):
                 order = market.get_best_order(1 - side)
                 self.cancel_open_order(order, self.check_fillable(order) or "")

@@ -88,6 +88,7 @@ class Exchange(Changes):
         self.request_event_count, self.executed_ids, previous_order_id = 0, set(), self.last_order_id
         self.cancel_budget = self.get_block_budget(self.limits["max_bulk_cancels_per_second"])
         self.fill_work_pools()
+        self.detach_counts.clear()
         self.sessions.remove_expired_sessions(time_ms, self.cancel_budget)
         self.run_timed_cancels()
         self.cancel_delisted_orders()

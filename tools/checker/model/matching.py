@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from copy import copy
 from dataclasses import dataclass, field, replace
+from itertools import islice
 
 from ..codec import Record
 from ..valuation import apply_rate
@@ -165,7 +166,7 @@ class Matching(Resting, LossBudget):
             match.work += self.remove_skipped_orders(*terms, match.work_limit - match.work)
         self.charge_work(self.matching_pool, match.taker.account, match.work)
 
-    def simulate_trade(self, order: Order) -> Match:
+    def simulate_trade(self, order: Order, max_step_count: int) -> Match:
         """Matches copies of the orders, the accounts and the market."""
         market = copy(order.market)
         accounts: dict[int, Account] = {}
@@ -177,7 +178,7 @@ class Matching(Resting, LossBudget):
                 while maker.open_quantity:
                     yield maker
 
-        for maker, reason in self.iterate_steps(match, iterate_makers()):
+        for maker, reason in islice(self.iterate_steps(match, iterate_makers()), max_step_count):
             if not reason:
                 lots = get_fill_lots(maker, match.taker)
                 for party, fee_ppm in ((maker, match.maker_fee_ppm), (match.taker, match.taker_fee_ppm)):

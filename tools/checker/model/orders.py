@@ -30,7 +30,7 @@ class Orders(Matching):
         return None
 
     def has_maker(self, order: Order, price: int) -> bool:
-        return self.find_maker(order.market, order.side, price) is not None
+        return self.crosses_book(order.market, order.side, price)
 
     def check_resources(self, order: Order, can_rest: bool, old: Order | None) -> str | None:
         account, market, quantity = order.account, order.market, order.open_quantity
@@ -63,10 +63,11 @@ class Orders(Matching):
             return "reduce_only_would_increase"
         if reason := self.check_opening_order(order):
             return reason
+        crosses = can_rest and self.has_maker(order, price)
         is_passive = can_rest and SIGNS[order.side] * (order.price - market.oracle) <= 0
-        if market.get_status() != ACTIVE and (not is_passive or self.has_maker(order, price)):
+        if market.get_status() != ACTIVE and (not is_passive or crosses):
             return "market_stale"
-        if can_rest and price != order.price and (order.is_post_only or not self.has_maker(order, price)):
+        if can_rest and price != order.price and (order.is_post_only or not crosses):
             return "price_outside_band"
         if reason := self.check_resources(order, can_rest, old):
             return reason
@@ -88,8 +89,9 @@ class Orders(Matching):
         return "post_only_would_cross" if market.is_crossed_by(order.side, order.price) else None
 
     def check_fill_or_kill(self, order: Order) -> str | None:
-        trial = self.simulate_trade(order)
-        cost, available = max(0, trial.step_count - FREE_STEP_COUNT), self.count_available_actions(order.account)
+        available = self.count_available_actions(order.account)
+        trial = self.simulate_trade(order, FREE_STEP_COUNT + available + 1)
+        cost = max(0, trial.step_count - FREE_STEP_COUNT)
         if cost <= available and not trial.taker.get_fillable_lots():
             return None
         self.charge_actions(order.account, min(max(0, trial.step_count - 1), available))
@@ -103,7 +105,7 @@ class Orders(Matching):
         if market.is_crossed_by(order.side, order.price):
             match = start_trade(order)
             self.match_order(match, can_rest)
-            reason, makers = match.taker_failure, match.makers
+            reason, makers = match.taker_failure if order.get_fillable_lots() else "reduce_only", match.makers
             if not reason and (
                 market.is_crossed_by(order.side, match.price) if can_rest else self.has_maker(order, match.price)
             ):

@@ -82,8 +82,10 @@ class Prices(Matching):
 
     def find_impact_price(self, market: Market, max_order_id: int) -> int:
         side = BUY if market.is_crossed_by(SELL, market.oracle + 1) else SELL
-        makers = self.iterate_makers(market, 1 - side, market.oracle + SIGNS[side])
+        makers = self.iterate_attached_orders(market, 1 - side, market.oracle + SIGNS[side])
         orders = (order for order in makers if order.id <= max_order_id)
+        if self.rules_version < 6:
+            orders = (order for order in orders if not self.try_detach_order(order))
         missing_notional = self.convert_micros(market.config["impact_notional_micros"])
         counted: dict[int, tuple[int, int]] = {}  # The lots and their loss, by account id.
         key_losses: dict[int, int] = {}

@@ -58,6 +58,7 @@ class Order:
     closing_lots: int = 0
     bracket_number: int = 0  # Common to an entry and its exits.
     cancel_scope: int | None = None  # Of the widest bulk cancel that has cancelled it. None while it is live.
+    is_detached: bool = False
 
     def get_margin(self) -> int:
         return (self.open_quantity - self.closing_lots) * self.margin_per_lot
