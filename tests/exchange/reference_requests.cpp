@@ -23,6 +23,8 @@ void ReferenceModel::execute_request(const RequestBody& request) {
   for (const Action& action : request.actions) {
     const auto* sequence = std::get_if<Sequence>(&action);
     if (sequence != nullptr && (&action != &request.actions.back() || sequence->number <= sequence->after)) return;
+    const auto* withdrawal = std::get_if<WithdrawTo>(&action);
+    if (rules_version_ >= 6 && withdrawal != nullptr && withdrawal->destination.size() > 128) return;
   }
   request_work_ = get_max_request_work();
   const bool is_system_request = std::ranges::all_of(request.actions, [&](const Action& action) {

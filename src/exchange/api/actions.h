@@ -272,6 +272,16 @@ struct RequestBody {
                              [](const Action& action) { return std::holds_alternative<Sequence>(action); });
 }
 
+// An action costs the same whatever its size. A destination of up to this size is only rejected.
+inline constexpr std::size_t kMaxEncodedDestinationBytes = 2 * kMaxDestinationBytes;
+
+[[nodiscard]] inline bool has_oversized_destination(const RequestBody& request) {
+  return std::ranges::any_of(request.actions, [](const Action& action) {
+    const auto* withdrawal = std::get_if<WithdrawTo>(&action);
+    return withdrawal != nullptr && withdrawal->destination.size() > kMaxEncodedDestinationBytes;
+  });
+}
+
 [[nodiscard]] inline bool is_cancel(const Action& action) {
   return std::holds_alternative<CancelOrder>(action) || std::holds_alternative<CancelOrderById>(action) ||
          std::holds_alternative<CancelAll>(action) || std::holds_alternative<ScheduleCancelAll>(action) ||

@@ -16,6 +16,7 @@ Receipt = tuple[bytes | None, list[Event]]
 EVENTS_PER_RECEIPT = 16
 FREE_LIFETIME_S = 20
 MAX_LIFETIME_COST = 256
+MAX_ENCODED_DESTINATION_BYTES = 128
 ACTIONS_KEPT_BY_NO_OP = 256
 OWNER_ACTIONS = {
     "Withdraw",
@@ -33,6 +34,10 @@ EXTRA_COSTS: dict[str, Callable[[tuple[Any, ...]], int]] = {
     "PlaceBracketOrder": lambda fields: 2 * len(fields[5]),
 }
 RELEASE_ACTIONS = {*CANCEL_ACTIONS, "RevokeTradeKey"}
+
+
+def has_oversized_destination(action: Action) -> bool:
+    return action[0] == "WithdrawTo" and len(action[1][1]) > MAX_ENCODED_DESTINATION_BYTES
 
 
 def _split_events(events: list[Event]) -> list[Receipt]:
@@ -168,6 +173,8 @@ class Exchange(Changes):
         _, expiry_ms, nonce, signer, owner, actions = request
         if actions[0][0] in self.signer_actions and all(self.is_system_action(signer, name) for name, _ in actions):
             self.execute_actions(None, signer, owner, actions)
+            return
+        if self.rules_version >= 6 and any(map(has_oversized_destination, actions)):
             return
         account, key, number = self.accounts.get(owner), (owner, signer, nonce), 0
         if account is None or not is_authorized(account, signer, owner):

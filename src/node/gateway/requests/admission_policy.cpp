@@ -95,6 +95,11 @@ std::optional<RefusedFrame> AdmissionPolicy::find_request_refusal(const exchange
                                     "request with a sequence action, or use another high byte",
                                     body.nonce >> 56U));
   }
+  if (exchange::has_oversized_destination(body)) {
+    return make_refusal(ErrorCode::too_large,
+                        fmt::format("a destination has over {} bytes; expected 1 to {}",
+                                    exchange::kMaxEncodedDestinationBytes, exchange::kMaxDestinationBytes));
+  }
   const Genesis& genesis = environment_.get_genesis();
   if (body.expiry_ms - now_ms < genesis.block_interval_ms) return make_refusal(ErrorCode::expiry_too_soon);
   if (is_expiry_too_late(genesis, body.expiry_ms, now_ms)) return make_refusal(ErrorCode::expiry_too_late);
