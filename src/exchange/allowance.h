@@ -30,6 +30,10 @@ class Allowance {
   // Returns whether any higher equity would leave the same points missing.
   [[nodiscard]] bool holds_for_higher_equity() const { return holds_for_higher_equity_; }
   [[nodiscard]] std::uint32_t count_available_actions() const { return convert_to_actions(points_); }
+  // Returns those beyond the capacity of an account without equity.
+  [[nodiscard]] std::uint32_t count_saved_actions() const {
+    return count_bucket_actions(points_, Access::surplus_and_overdraft);
+  }
   [[nodiscard]] std::uint32_t count_capacity_actions() const { return convert_to_actions(capacity_); }
   [[nodiscard]] std::uint32_t count_actions_per_minute() const {
     return convert_to_actions(kPeriodsPerMinute * refill_);

@@ -27,7 +27,12 @@ class ViewReader final : public ExchangeReader {
       if (session.current_number >= sequence->number) return {.account = id, .is_superseded = true};
       needs_session_record = !session.has_record();
     }
-    if (needs_session_record && !state_->sessions.can_add_record(view_, *id))
+    const auto count_saved_actions = [&] {
+      const Account& record = state_->accounts.get_account(view_, *id);
+      return Allowance{state_->amounts, record, compute_risk(*id, record).equity, globals_.time_ms}
+          .count_saved_actions();
+    };
+    if (needs_session_record && !state_->sessions.can_add_record(view_, globals_, *id, count_saved_actions))
       return {.account = id, .is_session_table_full = true};
     const bool is_free = releases_resources(*state_, view_, *id, request);
     time_ms = std::max(time_ms, globals_.time_ms);

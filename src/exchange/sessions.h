@@ -2,6 +2,7 @@
 
 #include "exchange/forest.h"
 #include "exchange/hash_index.h"
+#include "exchange/records.h"
 #include "exchange_api/config.h"
 
 namespace furrow::exchange {
@@ -35,10 +36,16 @@ class Sessions {
                                        [&](Slot other) { return source.get(records_, other).get_key() == key; });
     return {slot, source.get(records_, slot).current_number};
   }
-  template <typename Source>
-  [[nodiscard]] bool can_add_record(const Source& source, AccountId account) const {
-    return records_.get_used_count(source) < max_count_ ||
-           source.get(record_counts_, account.value) < kReservedRecordCount;
+  // The last quarter of the table needs saved allowance for each of the account's records. Only capital saves up that
+  // much, and a transfer does not move it. count_saved_actions() is called only if needed.
+  template <typename Source, typename Counter>
+  [[nodiscard]] bool can_add_record(const Source& source, const Globals& globals, AccountId account,
+                                    const Counter& count_saved_actions) const {
+    const std::uint64_t used_count = records_.get_used_count(source);
+    if (globals.has_rules(6) ? 4 * used_count < 3ULL * max_count_ : used_count < max_count_) return true;
+    const std::uint64_t own_count = source.get(record_counts_, account.value);
+    return own_count < kReservedRecordCount ||
+           (used_count < max_count_ && count_saved_actions() >= kSavedActionsPerRecord * own_count);
   }
   // Returns whether a quarter of the table is in use.
   template <typename Source>
@@ -61,8 +68,10 @@ class Sessions {
   void rebuild_indexes();
 
  private:
-  // Accounts without capital can fill the table, so each account can have this many records beyond max_sessions.
+  // Each account can have this many records even beyond max_sessions.
   static constexpr std::uint32_t kReservedRecordCount = 2;
+  // At the default prices, this takes at least $0.96 of equity.
+  static constexpr std::uint32_t kSavedActionsPerRecord = 8;
 
   struct Record {
     AccountId account;

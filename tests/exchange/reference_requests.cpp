@@ -65,6 +65,9 @@ std::optional<AccountId> ReferenceModel::admit_request(const RequestBody& reques
   const auto own_count =
       std::ranges::count_if(sessions_, [&](const auto& entry) { return std::get<AccountId>(entry.first) == *id; });
   if (needs_record && sessions_.size() >= config_.limits.max_sessions && own_count >= 2) return std::nullopt;
+  if (needs_record && rules_version_ >= 6 && 4 * sessions_.size() >= 3ULL * config_.limits.max_sessions &&
+      own_count >= 2 && get_available_actions(*id) < 256 + (8 * own_count))
+    return std::nullopt;
   if (releases_resources(*id, request)) return id;
   std::size_t cost = std::max<std::size_t>(list_payload().size(), 1);
   if (needs_record && 4 * sessions_.size() >= config_.limits.max_sessions) cost += 8;

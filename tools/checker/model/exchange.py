@@ -183,6 +183,9 @@ class Exchange(Changes):
             *actions, (_, (number, after)) = actions
             if not self.sessions.can_advance(key, number, after):
                 return
+            required_count = self.sessions.count_required_actions(key) if self.rules_version >= 6 else 0
+            if required_count and self.count_available_actions(account) < required_count:
+                return
         cost = self.compute_request_cost(actions, expiry_ms) + (self.sessions.compute_record_cost(key) if number else 0)
         if not self.pay_for_request(account, is_owner_signature(signer, owner), actions, cost):
             return

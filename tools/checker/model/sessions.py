@@ -12,6 +12,7 @@ SessionKey = tuple[bytes, bytes, int]
 
 RECORD_COST = 8
 RESERVED_RECORD_COUNT = 2
+UNFUNDED_ACTION_COUNT = 256
 
 
 @dataclass(slots=True)
@@ -37,6 +38,14 @@ class Sessions:
     def can_advance(self, key: SessionKey, number: int, after: int) -> bool:
         has_capacity = len(self._sessions) < self._max_count or self._record_counts[key[0]] < RESERVED_RECORD_COUNT
         return (has_capacity or key in self._sessions) and after <= self.get_current(key) < number
+
+    def count_required_actions(self, key: SessionKey) -> int:
+        """Returns the available actions that the account needs for a record in the last quarter of the table."""
+        own_count = self._record_counts[key[0]]
+        is_exempt = (
+            key in self._sessions or own_count < RESERVED_RECORD_COUNT or 4 * len(self._sessions) < 3 * self._max_count
+        )
+        return 0 if is_exempt else UNFUNDED_ACTION_COUNT + RECORD_COST * own_count
 
     def compute_record_cost(self, key: SessionKey) -> int:
         return RECORD_COST if key not in self._sessions and 4 * len(self._sessions) >= self._max_count else 0
