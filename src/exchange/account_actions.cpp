@@ -51,7 +51,12 @@ Rejection check_debit(BlockContext& block, AccountHandle account, Amount amount,
 }
 
 void debit_account(BlockContext& block, AccountHandle account, Amount amount) {
+  // The account keeps the points that it has earned, as far as its new capacity holds them.
+  const auto old_allowance =
+      block.globals.has_rules(6) ? std::optional{block.compute_allowance(*account.record)} : std::nullopt;
   account->collateral -= amount;
+  if (old_allowance)
+    block.compute_allowance(*account.record).apply_credit(block.state.amounts, *account.record, old_allowance, 0);
   block.state.portfolios.request_margin_check(*account.record);
 }
 
@@ -133,7 +138,7 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
   if (is_from_parent) {
     // Earlier rules let anyone create an account with such a key, so an existing one may be unlisted.
     block.state.accounts.link_subaccount(account.id, recipient.id);
-    // An emptied subaccount has lost its allowance, and its next order could not wait for a refill.
+    // An emptied subaccount earns no allowance, and its next order could not wait for a refill.
     block.compute_allowance(*account.record)
         .share_actions(*account.record, block.compute_allowance(*recipient.record), *recipient.record);
   }

@@ -48,13 +48,13 @@ PositionInfo make_position_info(const ExchangeConfig& config, const ValuedPositi
 
 }  // namespace
 
-AccountInfo make_account_info(const ExchangeConfig& config, AccountRecords records, UnixTimeMs time_ms) {
+AccountInfo make_account_info(const ExchangeConfig& config, AccountRecords records, const Globals& globals) {
   const ResourceAmounts amounts{config};
   const Account& account = records.account;
   AccountRisk risk{account.collateral};
   for (const auto& [position, values] : records.positions)
     risk.add_position(position, values.limit_leverage(find_max_leverage(records.leverage_limits, position)));
-  const Allowance allowance{amounts, account, risk.equity, time_ms};
+  const Allowance allowance{amounts, account, risk.equity, globals};
   const Int128 reserved_equity = std::max(risk.initial_margin + account.order_margin,
                                           Int128{account.count_funded_orders()} * amounts.equity_per_order);
   AccountInfo info{.id = records.id,
@@ -74,7 +74,7 @@ AccountInfo make_account_info(const ExchangeConfig& config, AccountRecords recor
                    .allowance_per_minute = allowance.count_actions_per_minute(),
                    .withdrawable_amount = saturate_amount(std::max<Int128>(risk.equity - reserved_equity, 0)),
                    .trade_key_loss_limit_ppm = account.trade_key_loss_limit_ppm,
-                   .trade_key_loss_budget = LossBudget{account, risk.equity, time_ms}.get_remaining_amount()};
+                   .trade_key_loss_budget = LossBudget{account, risk.equity, globals.time_ms}.get_remaining_amount()};
   for (const ValuedPosition& valued : records.positions)
     info.positions.push_back(make_position_info(config, valued, risk));
   std::ranges::transform(records.trigger_orders, std::back_inserter(info.trigger_orders), describe_trigger_order);

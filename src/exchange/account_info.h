@@ -25,8 +25,8 @@ struct AccountRecords {
   std::vector<LeverageLimit> leverage_limits;  // By market.
 };
 
-// `time_ms` is the block time.
-[[nodiscard]] AccountInfo make_account_info(const ExchangeConfig& config, AccountRecords records, UnixTimeMs time_ms);
+[[nodiscard]] AccountInfo make_account_info(const ExchangeConfig& config, AccountRecords records,
+                                            const Globals& globals);
 
 [[nodiscard]] ExchangeTotals make_totals(const ExchangeConfig& config, const Globals& globals,
                                          std::uint32_t account_count, std::uint32_t order_count);

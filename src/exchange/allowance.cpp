@@ -4,9 +4,9 @@
 
 namespace furrow::exchange {
 
-Allowance::Allowance(const ResourceAmounts& amounts, const Account& account, Int128 equity, UnixTimeMs time_ms)
-    : period_{static_cast<std::uint32_t>(get_period(time_ms))} {
-  constexpr std::int64_t kMinCapacity = kMaxActionsPerRequest * kPointsPerAction;
+Allowance::Allowance(const ResourceAmounts& amounts, const Account& account, Int128 equity, const Globals& globals,
+                     UnixTimeMs time_ms)
+    : kept_points_{globals.has_rules(6) ? kMinCapacity : 0}, period_{static_cast<std::uint32_t>(get_period(time_ms))} {
   const std::int64_t max_capacity = amounts.max_actions_per_second * kPointsPerAction;
   // An emptied account may have cost nothing. One with a position must be able to close it.
   const std::int64_t base = account.has_position == 0 && account.collateral < amounts.entry_fee ? 0 : 1;
@@ -15,11 +15,16 @@ Allowance::Allowance(const ResourceAmounts& amounts, const Account& account, Int
   capacity_ =
       std::min(std::max(kInitialPoints + kPeriodsPerMinute + compute_savings(earnings), kMinCapacity), max_capacity);
   const std::int64_t refilled_points = refill_ * std::uint32_t{period_ - account.allowance_period};
-  points_ = std::min(std::max<std::int64_t>(capacity_ - account.allowance_points, 0) + refilled_points, capacity_);
+  const std::int64_t stored = account.allowance_points;
+  points_ =
+      std::min((stored < 0 ? -1 - stored : std::max(capacity_ - stored, kept_points_)) + refilled_points, capacity_);
   overdraft_points_ = std::max<std::int64_t>(static_cast<std::int64_t>(account.overdraft_points) - refilled_points, 0);
-  holds_for_higher_equity_ = period_ == account.allowance_period
-                                 ? account.allowance_points <= capacity_
-                                 : account.allowance_points <= refilled_points && overdraft_points_ == 0;
+  const bool is_same_period = period_ == account.allowance_period;
+  if (stored < 0) {
+    if (is_same_period) min_estimated_points_ = 0;
+  } else if (is_same_period ? stored <= capacity_ : stored <= refilled_points && overdraft_points_ == 0) {
+    min_estimated_points_ = kept_points_;
+  }
 }
 
 std::int64_t Allowance::compute_earnings(const ResourceAmounts& amounts, Int128 equity) {

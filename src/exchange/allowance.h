@@ -9,7 +9,8 @@ namespace furrow::exchange {
 // The token bucket that bounds an account's actions by its equity.
 //
 // The account stores the points that are missing from the capacity. If a lower bound of its equity refills them all,
-// then so does the equity, and most requests need no valuation of the positions.
+// then so does the equity, and most requests need no valuation of the positions. A fall of the capacity would erase
+// the last points, so from version 6 on it leaves kMinCapacity of them, and fewer are stored as -1 - points.
 //
 // Cancels can take what the bucket lacks from an overdraft. That refills separately, so it delays no order.
 class Allowance {
@@ -25,10 +26,16 @@ class Allowance {
   };
 
   // The allowance of `account` after its refill at `time_ms`.
-  Allowance(const ResourceAmounts& amounts, const Account& account, Int128 equity, UnixTimeMs time_ms);
+  Allowance(const ResourceAmounts& amounts, const Account& account, Int128 equity, const Globals& globals,
+            UnixTimeMs time_ms);
+  Allowance(const ResourceAmounts& amounts, const Account& account, Int128 equity, const Globals& globals)
+      : Allowance{amounts, account, equity, globals, globals.time_ms} {}
 
-  // Returns whether any higher equity would leave the same points missing.
-  [[nodiscard]] bool holds_for_higher_equity() const { return holds_for_higher_equity_; }
+  // Returns whether the bucket can pay, and charge_actions() would store the same at any higher equity.
+  [[nodiscard]] bool holds_for_higher_equity(std::size_t action_count, Access access) const {
+    const std::int64_t remaining_points = points_ - (static_cast<std::int64_t>(action_count) * kPointsPerAction);
+    return remaining_points >= min_estimated_points_ && can_pay_without_overdraft(action_count, access);
+  }
   [[nodiscard]] std::uint32_t count_available_actions() const { return convert_to_actions(points_); }
   // Returns those beyond the capacity of an account without equity.
   [[nodiscard]] std::uint32_t count_saved_actions() const {
@@ -63,8 +70,8 @@ class Allowance {
   }
   // Moves up to half of the available actions of `account` to `recipient`, until that has those of a new account.
   void share_actions(Account& account, const Allowance& recipient_allowance, Account& recipient) const;
-  // Gives a credited account the points that it had before, or those of a new account, plus what `deposit` would have
-  // saved up.
+  // Gives a credited or debited account the points that it had before, or those of a new account, plus what `deposit`
+  // would have saved up.
   void apply_credit(const ResourceAmounts& amounts, Account& account, const std::optional<Allowance>& old_allowance,
                     Amount deposit) const;
 
@@ -73,6 +80,7 @@ class Allowance {
   static constexpr std::int64_t kPointsPerAction = 40;
   static constexpr std::int64_t kPeriodsPerMinute = 60 * kPeriodsPerSecond;
   static constexpr std::int64_t kInitialPoints = 50 * kPointsPerAction;
+  static constexpr std::int64_t kMinCapacity = kMaxActionsPerRequest * kPointsPerAction;
   static_assert(kMaxLimit * kPointsPerAction <= INT32_MAX);
 
   [[nodiscard]] static std::uint32_t convert_to_actions(std::int64_t points) {
@@ -92,16 +100,18 @@ class Allowance {
   [[nodiscard]] static std::int64_t compute_savings(std::int64_t earnings);
   void store_points(Account& account, std::int64_t points) const {
     account.allowance_period = period_;
-    account.allowance_points = static_cast<std::int32_t>(std::max<std::int64_t>(capacity_ - points, 0));
+    account.allowance_points =
+        static_cast<std::int32_t>(points < kept_points_ ? -1 - points : std::max<std::int64_t>(capacity_ - points, 0));
     account.overdraft_points = overdraft_points_;
   }
 
   std::int64_t refill_ = 0;  // Per period.
   std::int64_t capacity_ = 0;
   std::int64_t points_ = 0;
-  std::int64_t overdraft_points_ = 0;  // In use.
+  std::int64_t overdraft_points_ = 0;              // In use.
+  std::int64_t kept_points_;                       // No fall of the capacity takes these.
+  std::int64_t min_estimated_points_ = INT64_MAX;  // A charge that leaves fewer needs the exact equity.
   std::uint32_t period_;
-  bool holds_for_higher_equity_ = false;
 };
 
 }  // namespace furrow::exchange

@@ -192,6 +192,8 @@ class Liquidator {
   void liquidate_position(const Position& position) {
     const AccountHandle account = state_.accounts.mutate_account(position.account);
     const AccountRisk risk = state_.portfolios.compute_risk(*account.record);
+    // An emptied account has no refill, which would also apply to the time since its last request.
+    if (block_.globals.has_rules(6)) block_.compute_allowance(*account.record).charge_actions(*account.record, 0);
     cancel_first_orders(account);
     const std::size_t first_event_index = block_.events.size();
     close_lots(position);

@@ -81,7 +81,7 @@ class QueryEvaluator {
       std::ranges::transform(*orders, std::back_inserter(answer.orders), describe_order);
       std::ranges::sort(answer.orders, {}, &OrderInfo::client_order_id);
     }
-    answer.account = make_account_info(config_, *std::move(records), globals_.time_ms);
+    answer.account = make_account_info(config_, *std::move(records), globals_);
     return answer;
   }
 

@@ -29,8 +29,7 @@ class ViewReader final : public ExchangeReader {
     }
     const auto count_saved_actions = [&] {
       const Account& record = state_->accounts.get_account(view_, *id);
-      return Allowance{state_->amounts, record, compute_risk(*id, record).equity, globals_.time_ms}
-          .count_saved_actions();
+      return Allowance{state_->amounts, record, compute_risk(*id, record).equity, globals_}.count_saved_actions();
     };
     if (needs_session_record && !state_->sessions.can_add_record(view_, globals_, *id, count_saved_actions))
       return {.account = id, .is_session_table_full = true};
@@ -40,7 +39,7 @@ class ViewReader final : public ExchangeReader {
     Int128 min_equity = state_->portfolios.estimate_surplus(view_, account, MarginLevel::none);
     // The cache gives no useful bound after a restore or a large move of prices.
     if (min_equity < std::max<Int128>(account.collateral / 2, 0)) min_equity = compute_risk(*id, account).equity;
-    Allowance allowance{state_->amounts, account, min_equity, time_ms};
+    Allowance allowance{state_->amounts, account, min_equity, globals_, time_ms};
     const Payment payment{compute_allowance_cost(*state_, view_, request, time_ms, needs_session_record),
                           get_allowance_access(request), is_free};
     const std::uint32_t wait_ms = compute_allowance_wait_ms(*id, payment, time_ms, pending_cost, allowance);
@@ -67,7 +66,7 @@ class ViewReader final : public ExchangeReader {
         view_, id.value + 1, [&](Slot /*slot*/, const OwnerKey& key) { records.subaccount_keys.push_back(key.key); });
     state_->leverage_limits.visit_account_limits(
         view_, id, [&](Slot /*slot*/, const LeverageLimit& limit) { records.leverage_limits.push_back(limit); });
-    return make_account_info(config_, std::move(records), globals_.time_ms);
+    return make_account_info(config_, std::move(records), globals_);
   }
 
   [[nodiscard]] OrderPage list_open_orders(AccountId account, ClientOrderId cursor, std::size_t limit) const override {
@@ -141,7 +140,7 @@ class ViewReader final : public ExchangeReader {
     if (allowance.can_pay(cost + pending_cost, access)) return 0;
     // Pending requests may release the same resources, so they may exceed the open orders only by a few actions.
     if (is_free && pending_cost <= account.order_count + account.trigger_order_count + kMaxActionsPerRequest) return 0;
-    allowance = {state_->amounts, account, compute_risk(id, account).equity, time_ms};
+    allowance = {state_->amounts, account, compute_risk(id, account).equity, globals_, time_ms};
     const std::uint32_t wait_ms = allowance.can_pay_when_full(cost, access)
                                       ? allowance.compute_wait_ms(cost + pending_cost, access)
                                       : kInfiniteWaitMs;

@@ -97,7 +97,7 @@ struct BlockContext {
     return static_cast<std::uint32_t>(divide_rounding_up(count_per_second * elapsed_ms, kSecondMs));
   }
   [[nodiscard]] Allowance compute_allowance(const Account& account) const {
-    return {state.amounts, account, state.portfolios.compute_risk(account).equity, globals.time_ms};
+    return {state.amounts, account, state.portfolios.compute_risk(account).equity, globals};
   }
   // Cancels all of the account's orders, and leaves their removal for later.
   void mark_orders_cancelled(AccountHandle account) const {

@@ -145,6 +145,7 @@ OrderInfo ReferenceModel::plan_liquidation(AccountId id) const {
 
 void ReferenceModel::liquidate_position(AccountId id) {
   AccountLiquidated event{{}, saturate_amount(get_equity(id)), saturate_amount(get_maintenance_margin(id))};
+  if (rules_version_ >= 6) set_points(id, get_points(id));
   mark_all_orders(id);
   const std::uint32_t removed_count =
       remove_marked_orders(id, CancelReason::liquidation, std::min(cancel_budget_, 16U));

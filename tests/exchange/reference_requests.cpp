@@ -139,8 +139,9 @@ std::int64_t ReferenceModel::get_points(AccountId id) const {
   const ModelAccount& account = accounts_[id.value];
   const auto period_count = static_cast<std::int64_t>((now_ms_ / kPeriodMs) - (account.refill_time_ms / kPeriodMs));
   const std::int64_t capacity = get_capacity(id);
-  return std::min(capacity,
-                  std::max<std::int64_t>(0, capacity - account.used_points) + (period_count * get_refill(id)));
+  const std::int64_t kept_points =
+      std::max<std::int64_t>(rules_version_ >= 6 ? 10'240 : 0, capacity - account.used_points);
+  return std::min(capacity, account.low_points.value_or(kept_points) + (period_count * get_refill(id)));
 }
 
 std::int64_t ReferenceModel::get_overdraft_points(AccountId id) const {
@@ -152,6 +153,7 @@ std::int64_t ReferenceModel::get_overdraft_points(AccountId id) const {
 void ReferenceModel::set_points(AccountId id, std::int64_t points) {
   accounts_[id.value].overdraft_points = get_overdraft_points(id);
   accounts_[id.value].used_points = std::max<std::int64_t>(0, get_capacity(id) - points);
+  accounts_[id.value].low_points = rules_version_ >= 6 && points < 10'240 ? std::optional{points} : std::nullopt;
   accounts_[id.value].refill_time_ms = now_ms_;
 }
 

@@ -36,9 +36,13 @@ class Allowances(State):
         period_count = self.now_ms // PERIOD_MS - account.allowance_period
         return min(self.max_capacity, capacity), min(self.max_refill, base + earned) * period_count
 
+    def get_kept_points(self) -> int:
+        return MIN_CAPACITY if self.rules_version >= 6 else 0
+
     def compute_points(self, account: Account) -> int:
         capacity, refill = self.compute_allowance_at(account, self.valuator.compute_equity(account))
-        return min(capacity, max(0, capacity - account.used_points) + refill)
+        points = max(self.get_kept_points(), capacity - account.used_points)
+        return min(capacity, (points if account.low_points is None else account.low_points) + refill)
 
     def count_available_actions(self, account: Account) -> int:
         return self.compute_points(account) // ACTION_POINTS
@@ -47,6 +51,7 @@ class Allowances(State):
         capacity, refill = self.compute_allowance_at(account, self.valuator.compute_equity(account))
         account.overdraft_points = max(0, account.overdraft_points - refill)
         account.used_points, account.allowance_period = max(0, capacity - points), self.now_ms // PERIOD_MS
+        account.low_points = points if points < self.get_kept_points() else None
 
     def charge_actions(self, account: Account, action_count: int) -> bool:
         """Returns False, without a change, if fewer actions are available."""
@@ -56,7 +61,8 @@ class Allowances(State):
         period = self.now_ms // PERIOD_MS
         used = 0 if refill >= account.used_points else account.used_points
         is_refilled = used == 0 and not account.overdraft_points
-        if (is_refilled or period == account.allowance_period) and used + cost <= capacity:
+        is_high = account.low_points is None and used + cost + self.get_kept_points() <= capacity
+        if (is_refilled or period == account.allowance_period) and is_high:
             account.used_points, account.allowance_period = used + cost, period
             return True
         if (points := self.compute_points(account)) >= cost:

@@ -60,7 +60,10 @@ class Collateral(Book):
         return "insufficient_margin" if amount + fee > equity - required else None
 
     def debit_account(self, account: Account, amount: int) -> None:
+        points = self.compute_points(account)
         account.collateral -= amount
+        if self.rules_version >= 6:
+            self.set_points(account, points)
         self.valuator.request_check(account)
 
     def pay_entry_fee(self, account: Account, fee: int) -> None:
@@ -145,8 +148,8 @@ class Collateral(Book):
         if reason := self.check_recipient(recipient_key, is_from_parent):
             return reason
         recipient = self.credit_account(recipient_key, amount, 0)
-        self.debit_account(account, amount)
         self.pay_entry_fee(account, fee)
+        self.debit_account(account, amount)
         if is_from_parent:
             self.share_actions(account, recipient)
         stamps = account.stamp_event() + recipient.stamp_event()

@@ -198,6 +198,8 @@ class Liquidation(Prices):
 
     def liquidate_position(self, account: Account) -> None:
         equity, margin = self.valuator.compute_equity(account), account.maintenance_margin
+        if self.rules_version >= 6:
+            self.set_points(account, self.compute_points(account))
         self.mark_all_orders(account)
         max_count = min(CANCELS_PER_LIQUIDATION, self.cancel_budget)
         count = self.remove_cancelled_orders(account.id, "liquidation", max_count)

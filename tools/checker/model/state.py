@@ -82,6 +82,7 @@ class Account(Portfolio):
     sequence: int = 0
     order_margin: int = 0
     used_points: int = 0
+    low_points: int | None = None  # In place of used_points.
     allowance_period: int = 0
     overdraft_points: int = 0
     live_order_count: int = 0

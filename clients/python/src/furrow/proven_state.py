@@ -54,6 +54,7 @@ class ProvenState:
         self._pages = pages
         if (version := tables.VERSION.read_record(pages, 0).rules_version) not in RULES_VERSIONS:
             raise ProofError(f"the state has rules_version {version}, and this package reads {RULES_VERSIONS}")
+        self._rules_version = version
         self.globals = tables.GLOBALS.read_record(pages, 0)
 
     def find_account_id(self, key: bytes) -> int | None:
@@ -96,7 +97,9 @@ class ProvenState:
             equity += market.compute_unrealized_profit(position) - market.compute_unsettled_funding(position)
             initial_margin += market.compute_initial_margin(position.size, limits.get(position.market_index))
             maintenance_margin += market.compute_maintenance_margin(position.size)
-        remaining, capacity, refill = valuation.compute_allowance(self._genesis, record, equity, self.globals.time_ms)
+        remaining, capacity, refill = valuation.compute_allowance(
+            self._genesis, record, equity, self.globals.time_ms, self._rules_version
+        )
         account = Account(
             height=self.height,
             id=account_id,

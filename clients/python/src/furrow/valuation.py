@@ -112,7 +112,9 @@ def _get_signed_cost(position: tables.Position) -> int:
     return position.cost if position.size > 0 else -position.cost
 
 
-def compute_allowance(genesis: Genesis, account: tables.Account, equity: int, time_ms: int) -> tuple[int, int, int]:
+def compute_allowance(
+    genesis: Genesis, account: tables.Account, equity: int, time_ms: int, rules_version: int
+) -> tuple[int, int, int]:
     """Returns the remaining allowance, its capacity and its refill per minute, in actions."""
     max_capacity = genesis.exchange.limits.max_actions_per_second * POINTS_PER_ACTION
     earnings = max_refill = max_capacity // PERIODS_PER_SECOND
@@ -124,7 +126,9 @@ def compute_allowance(genesis: Genesis, account: tables.Account, equity: int, ti
     capacity = burst_actions * POINTS_PER_ACTION + PERIODS_PER_MINUTE * (1 + earnings)
     capacity = min(max(capacity, MIN_CAPACITY_ACTIONS * POINTS_PER_ACTION), max_capacity)
     period_count = (time_ms // PERIOD_MS - account.allowance_period) % (1 << 32)
-    points = min(max(capacity - account.allowance_points, 0) + refill * period_count, capacity)
+    kept_points = MIN_CAPACITY_ACTIONS * POINTS_PER_ACTION if rules_version >= 6 else 0
+    stored = account.allowance_points
+    points = min((-1 - stored if stored < 0 else max(capacity - stored, kept_points)) + refill * period_count, capacity)
     return points // POINTS_PER_ACTION, capacity // POINTS_PER_ACTION, PERIODS_PER_MINUTE * refill // POINTS_PER_ACTION
 
 

@@ -27,6 +27,7 @@ type AccountTable = "positions" | "orders" | "trade_keys" | "trigger_orders" | "
 /** Evaluates queries on proven pages (docs/state-proofs.md). A method throws ProofError if it needs an absent page. */
 export class ProvenState {
   readonly globals: GlobalsRow;
+  private readonly rulesVersion: bigint;
 
   /** `genesis` includes the changes before the epoch of `block`. */
   constructor(
@@ -39,6 +40,7 @@ export class ProvenState {
       const supported = RULES_VERSIONS.join(" and ");
       throw new ProofError(`the state has rules version ${rulesVersion}, and this package reads ${supported}`);
     }
+    this.rulesVersion = rulesVersion;
     this.globals = pages.readRow("globals", 0);
   }
 
@@ -113,7 +115,7 @@ export class ProvenState {
       triggerOrders: triggerRows.map(convertTriggerOrderRow),
       subaccounts: isSubaccountKey(owner) ? [] : this.listSubaccounts(id + 1),
       leverageLimits,
-      ...computeAllowance(this.genesis, row, valuation.equity, this.globals.timeMs),
+      ...computeAllowance(this.genesis, row, valuation.equity, this.globals.timeMs, this.rulesVersion),
     };
   }
 

@@ -92,7 +92,7 @@ export class MarketValuation {
   }
 }
 
-export function computeAllowance(genesis: Genesis, account: AccountRow, equity: bigint, timeMs: bigint): Allowance {
+export function computeAllowance(genesis: Genesis, account: AccountRow, equity: bigint, timeMs: bigint, rulesVersion: bigint): Allowance {
   const maxCapacity = BigInt(genesis.exchange.limits.maxActionsPerSecond) * POINTS_PER_ACTION;
   const maxRefill = maxCapacity / PERIODS_PER_SECOND;
   const ratePrice = convertMicros(genesis, "collateralPerActionRateMicros");
@@ -104,7 +104,10 @@ export function computeAllowance(genesis: Genesis, account: AccountRow, equity: 
   const earnedCapacity = burstActions * POINTS_PER_ACTION + PERIODS_PER_MINUTE * (1n + earnings);
   const capacity = getMin(getMax(earnedCapacity, MIN_CAPACITY_ACTIONS * POINTS_PER_ACTION), maxCapacity);
   const periodCount = BigInt.asUintN(32, timeMs / PERIOD_MS - BigInt(account.allowancePeriod));
-  const points = getMin(getMax(capacity - BigInt(account.allowancePoints), 0n) + refill * periodCount, capacity);
+  const keptPoints = rulesVersion >= 6n ? MIN_CAPACITY_ACTIONS * POINTS_PER_ACTION : 0n;
+  const stored = BigInt(account.allowancePoints);
+  const savedPoints = stored < 0n ? -1n - stored : getMax(capacity - stored, keptPoints);
+  const points = getMin(savedPoints + refill * periodCount, capacity);
   return {
     remainingAllowance: Number(points / POINTS_PER_ACTION),
     allowanceCapacity: Number(capacity / POINTS_PER_ACTION),
