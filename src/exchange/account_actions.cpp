@@ -188,7 +188,7 @@ Rejection execute_action(BlockContext& block, const ActionContext& context, cons
 Rejection execute_action(BlockContext& block, const ActionContext& context, const SetTradeKeyLossLimit& action) {
   if (action.loss_limit_ppm > kNoLossLimitPpm) return RejectReason::invalid_amount;
   context.account->trade_key_loss_limit_ppm = action.loss_limit_ppm;
-  context.account->trade_key_loss = 0;
+  context.account->trade_key_loss = context.account->earlier_key_loss = 0;
   block.events.emplace_back(
       TradeKeyLossLimitSet{context.account.allocate_stamp(), context.index, action.loss_limit_ppm});
   return std::nullopt;

@@ -74,7 +74,7 @@ AccountInfo make_account_info(const ExchangeConfig& config, AccountRecords recor
                    .allowance_per_minute = allowance.count_actions_per_minute(),
                    .withdrawable_amount = saturate_amount(std::max<Int128>(risk.equity - reserved_equity, 0)),
                    .trade_key_loss_limit_ppm = account.trade_key_loss_limit_ppm,
-                   .trade_key_loss_budget = LossBudget{account, risk.equity, globals.time_ms}.get_remaining_amount()};
+                   .trade_key_loss_budget = LossBudget{account, risk.equity, globals}.get_remaining_amount()};
   for (const ValuedPosition& valued : records.positions)
     info.positions.push_back(make_position_info(config, valued, risk));
   std::ranges::transform(records.trigger_orders, std::back_inserter(info.trigger_orders), describe_trigger_order);

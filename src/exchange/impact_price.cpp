@@ -86,7 +86,7 @@ class ImpactPriceSearch {
       return false;
     }
     if (order.is_from_trade_key != 0 && has_loss_limit(account)) {
-      const LossBudget budget{account, state_.portfolios.compute_risk(account).equity, block_.globals.time_ms};
+      const LossBudget budget{account, state_.portfolios.compute_risk(account).equity, block_.globals};
       const FillTerms own_terms{side_, order.get_resting_quantity(), price_loss + fee, 0, fee};
       const Int128 key_loss =
           counted_key_loss +

@@ -22,22 +22,41 @@ namespace furrow::exchange {
 }
 
 // What the orders of an account's trade keys may still lose against the mark prices, at one equity and time.
+//
+// The losses are recorded in two sums, each of which counts in full for a day after its last loss. So no 24 hours have
+// more than the limit. Version 5 has one sum, which falls continuously.
 class LossBudget {
  public:
-  LossBudget(const Account& account, Int128 equity, UnixTimeMs time_ms)
+  LossBudget(const Account& account, Int128 equity, const Globals& globals)
       : limit_{saturate_amount(std::max<Int128>(equity, 0) * account.trade_key_loss_limit_ppm / kPartsPerMillion)},
-        time_ms_{time_ms} {
+        time_ms_{globals.time_ms},
+        has_two_sums_{globals.has_rules(6)} {
     // A loss lowers the limit, but stays recorded in full. Otherwise a smaller gain would refill it, again and again.
-    const Int128 daily_refill = std::max(limit_, account.trade_key_loss);
-    const UnixTimeMs elapsed_ms = std::min(time_ms - account.trade_key_loss_time_ms, kRefillMs);
-    spent_ = saturate_amount(std::max<Int128>(account.trade_key_loss - (daily_refill * elapsed_ms / kRefillMs), 0));
+    const UnixTimeMs elapsed_ms = std::min(time_ms_ - account.trade_key_loss_time_ms, kRefillMs);
+    if (has_two_sums_) {
+      spent_ = elapsed_ms < kRefillMs ? account.trade_key_loss : 0;
+      earlier_spent_ = time_ms_ - account.earlier_key_loss_time_ms < kRefillMs ? account.earlier_key_loss : 0;
+    } else {
+      const Int128 daily_refill = std::max(limit_, account.trade_key_loss);
+      spent_ = saturate_amount(std::max<Int128>(account.trade_key_loss - (daily_refill * elapsed_ms / kRefillMs), 0));
+    }
   }
 
-  [[nodiscard]] Amount get_remaining_amount() const { return std::max<Amount>(limit_ - spent_, 0); }
+  [[nodiscard]] Amount get_remaining_amount() const {
+    return saturate_amount(std::max<Int128>(Int128{limit_} - spent_ - earlier_spent_, 0));
+  }
   // `loss` is negative for a gain.
   void charge_loss(Account& account, Int128 loss) const {
-    account.trade_key_loss = saturate_amount(std::max<Int128>(spent_ + loss, 0));
-    account.trade_key_loss_time_ms = time_ms_;
+    Int128 sum = spent_ + loss;
+    if (has_two_sums_ && loss > 0 && earlier_spent_ == 0) {
+      account.earlier_key_loss = spent_;
+      account.earlier_key_loss_time_ms = account.trade_key_loss_time_ms;
+      sum = loss;
+    } else if (sum < 0) {
+      account.earlier_key_loss = saturate_amount(std::max<Int128>(earlier_spent_ + sum, 0));
+    }
+    account.trade_key_loss = saturate_amount(std::max<Int128>(sum, 0));
+    if (loss > 0 || !has_two_sums_) account.trade_key_loss_time_ms = time_ms_;
   }
 
  private:
@@ -45,7 +64,9 @@ class LossBudget {
 
   Amount limit_;
   UnixTimeMs time_ms_;
+  bool has_two_sums_;
   Amount spent_ = 0;
+  Amount earlier_spent_ = 0;
 };
 
 }  // namespace furrow::exchange

@@ -155,11 +155,13 @@ struct Account {
   UnixTimeMs trade_key_loss_time_ms;
   std::uint32_t trigger_order_count;
   std::uint32_t leverage_limit_count;
-  std::array<std::uint8_t, 32> reserved;
+  Amount earlier_key_loss;  // A previous trade_key_loss and its time.
+  UnixTimeMs earlier_key_loss_time_ms;
+  std::array<std::uint8_t, 16> reserved;
   FURROW_RECORD(Account, collateral, order_margin, last_sequence, cancel_all_deadline_ms, order_count,
                 cancelled_order_count, allowance_period, allowance_points, portfolio, has_position, trade_key_count,
                 trade_key_loss_limit_ppm, trade_key_loss, trade_key_loss_time_ms, trigger_order_count,
-                leverage_limit_count)
+                leverage_limit_count, earlier_key_loss, earlier_key_loss_time_ms)
 
   [[nodiscard]] std::uint32_t get_live_order_count() const { return order_count - cancelled_order_count; }
   // Each of these orders needs equity_per_order.

@@ -27,6 +27,12 @@ def compute_budgeted_loss(order: Order, price: int, lots: int, fee_ppm: int, is_
 class LossBudget(State):
     def compute_limit_and_spent_loss(self, account: Account) -> tuple[int, int]:
         limit = min(max(0, self.valuator.compute_equity(account)) * account.loss_limit_ppm // 10**6, 2**63 - 1)
+        if self.rules_version >= 6:
+            sums = (
+                (account.key_loss, account.key_loss_time_ms),
+                (account.earlier_key_loss, account.earlier_key_loss_time_ms),
+            )
+            return limit, sum(loss for loss, time_ms in sums if self.now_ms < time_ms + REFILL_MS)
         refill = max(limit, account.key_loss) * (self.now_ms - account.key_loss_time_ms) // REFILL_MS
         return limit, max(0, account.key_loss - refill)
 
@@ -35,15 +41,24 @@ class LossBudget(State):
         return loss <= max(0, limit - spent)
 
     def charge_loss_budget(self, order: Order, price: int, lots: int, fee_ppm: int) -> None:
-        if is_budgeted(order):
-            _, spent = self.compute_limit_and_spent_loss(order.account)
-            order.account.key_loss = max(0, spent + compute_budgeted_loss(order, price, lots, fee_ppm))
-            order.account.key_loss_time_ms = self.now_ms
+        if not is_budgeted(order):
+            return
+        account, loss = order.account, compute_budgeted_loss(order, price, lots, fee_ppm)
+        _, spent = self.compute_limit_and_spent_loss(account)
+        total = max(0, spent + loss)
+        if self.now_ms >= account.earlier_key_loss_time_ms + REFILL_MS:
+            account.earlier_key_loss = 0
+        if self.rules_version >= 6 and loss > 0 and not account.earlier_key_loss:
+            account.earlier_key_loss, account.earlier_key_loss_time_ms = spent, account.key_loss_time_ms
+        account.earlier_key_loss = min(account.earlier_key_loss, total)
+        account.key_loss = total - account.earlier_key_loss
+        if self.rules_version < 6 or loss > 0:
+            account.key_loss_time_ms = self.now_ms
 
     def set_loss_limit(self, account: Account, action_index: int, loss_limit_ppm: int) -> str | None:
         if loss_limit_ppm > NO_LOSS_LIMIT_PPM:
             return "invalid_amount"
-        account.loss_limit_ppm, account.key_loss = loss_limit_ppm, 0
+        account.loss_limit_ppm, account.key_loss, account.earlier_key_loss = loss_limit_ppm, 0, 0
         fields = b"".join(map(encode_varint, (*account.stamp_event(), action_index, loss_limit_ppm)))
         self.events.append((EVENT["TradeKeyLossLimitSet"], 1, len(fields), fields))
         return None

@@ -90,6 +90,8 @@ class Account(Portfolio):
     loss_limit_ppm: int = 100_000
     key_loss: int = 0
     key_loss_time_ms: int = 0
+    earlier_key_loss: int = 0
+    earlier_key_loss_time_ms: int = 0
     cancel_all_deadline_ms: int = 0
     last_fill_height: int = 0
     previous_fill_height: int = 0

@@ -125,7 +125,9 @@ class ProvenState:
                 record.order_count - record.cancelled_order_count + record.trigger_order_count,
             ),
             trade_key_loss_limit_ppm=record.trade_key_loss_limit_ppm,
-            trade_key_loss_budget=valuation.compute_loss_budget(record, equity, self.globals.time_ms),
+            trade_key_loss_budget=valuation.compute_loss_budget(
+                record, equity, self.globals.time_ms, self._rules_version
+            ),
             trigger_orders=self._list_trigger_orders(account_id, record.trigger_order_count),
             subaccounts=[] if is_subaccount_key(key) else self._list_subaccounts(account_id + 1),
             leverage_limits=[LeverageLimit(*entry) for entry in sorted(limits.items())],

@@ -138,9 +138,15 @@ def compute_withdrawable_amount(genesis: Genesis, equity: int, margin: int, orde
     return saturate_amount(max(0, equity - max(margin, order_equity)))
 
 
-def compute_loss_budget(account: tables.Account, equity: int, time_ms: int) -> int:
+def compute_loss_budget(account: tables.Account, equity: int, time_ms: int, rules_version: int) -> int:
     """Returns how much the account's trade keys may still lose."""
     limit = saturate_amount(max(0, equity) * account.trade_key_loss_limit_ppm // PARTS_PER_MILLION)
+    if rules_version >= 6:
+        sums = [
+            (account.trade_key_loss, account.trade_key_loss_time_ms),
+            (account.earlier_key_loss, account.earlier_key_loss_time_ms),
+        ]
+        return max(0, limit - sum(loss for loss, loss_ms in sums if time_ms < loss_ms + LOSS_BUDGET_PERIOD_MS))
     elapsed_ms = min(time_ms - account.trade_key_loss_time_ms, LOSS_BUDGET_PERIOD_MS)
     refill = max(limit, account.trade_key_loss) * elapsed_ms // LOSS_BUDGET_PERIOD_MS
     return max(0, limit - max(0, account.trade_key_loss - refill))

@@ -111,7 +111,7 @@ export class ProvenState {
       lastFillHeight: portfolio?.lastFillHeight ?? 0n,
       tradeKeys: tradeKeys.sort(compareBytes),
       tradeKeyLossLimitPpm: row.tradeKeyLossLimitPpm,
-      tradeKeyLossBudget: computeLossBudget(row, valuation.equity, this.globals.timeMs),
+      tradeKeyLossBudget: computeLossBudget(row, valuation.equity, this.globals.timeMs, this.rulesVersion),
       triggerOrders: triggerRows.map(convertTriggerOrderRow),
       subaccounts: isSubaccountKey(owner) ? [] : this.listSubaccounts(id + 1),
       leverageLimits,

@@ -127,8 +127,13 @@ export function computeWithdrawableAmount(
 }
 
 /** Returns how much the account's trade keys may still lose. */
-export function computeLossBudget(account: AccountRow, equity: bigint, timeMs: bigint): bigint {
+export function computeLossBudget(account: AccountRow, equity: bigint, timeMs: bigint, rulesVersion: bigint): bigint {
   const limit = (getMax(0n, equity) * BigInt(account.tradeKeyLossLimitPpm)) / PARTS_PER_MILLION;
+  if (rulesVersion >= 6n) {
+    const getRecentLoss = (loss: bigint, lossTimeMs: bigint) => (timeMs < lossTimeMs + LOSS_BUDGET_PERIOD_MS ? loss : 0n);
+    const earlierLoss = getRecentLoss(account.earlierKeyLoss, account.earlierKeyLossTimeMs);
+    return getMax(0n, limit - earlierLoss - getRecentLoss(account.tradeKeyLoss, account.tradeKeyLossTimeMs));
+  }
   const elapsedMs = getMin(timeMs - account.tradeKeyLossTimeMs, LOSS_BUDGET_PERIOD_MS);
   const refill = (getMax(limit, account.tradeKeyLoss) * elapsedMs) / LOSS_BUDGET_PERIOD_MS;
   return getMax(0n, limit - getMax(0n, account.tradeKeyLoss - refill));
