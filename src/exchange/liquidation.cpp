@@ -182,8 +182,12 @@ class Liquidator {
     block_.mark_orders_cancelled(account);
     // The cancel budget pays for them, so that orders do not lengthen a backlog.
     std::uint32_t& budget = block_.globals.bulk_cancel_budget;
-    const std::uint32_t count =
-        remove_cancelled_orders(block_, account.id, CancelReason::liquidation, std::min(kMaxCancelCount, budget));
+    const std::size_t first_event_index = block_.events.size();
+    if (block_.globals.has_rules(6))
+      cancel_opening_trigger_orders(block_, account, std::nullopt, CancelReason::liquidation);
+    auto count = static_cast<std::uint32_t>(std::min<std::size_t>(block_.events.size() - first_event_index, budget));
+    count += remove_cancelled_orders(block_, account.id, CancelReason::liquidation,
+                                     std::min(kMaxCancelCount, budget - count));
     budget -= count;
     scan_.budget += kEventCost * count;
   }

@@ -30,7 +30,8 @@ void add_trigger_order(BlockContext& block, AccountHandle account, TriggerOrder 
 // Precedes a bulk cancel of one market or of all, and leaves only the trigger orders that protect a position. Returns
 // the number of those that it visited.
 std::uint32_t cancel_opening_trigger_orders(BlockContext& block, AccountHandle account,
-                                            std::optional<MarketId> market = std::nullopt);
+                                            std::optional<MarketId> market = std::nullopt,
+                                            CancelReason reason = CancelReason::cancel_all);
 
 // Cancels those that a trade key placed which the account no longer has.
 void cancel_revoked_trigger_orders(BlockContext& block, AccountHandle account);

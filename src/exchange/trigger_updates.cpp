@@ -39,8 +39,8 @@ void cancel_trigger_order(BlockContext& block, Slot slot, CancelReason reason,
   block.state.trigger_orders.remove_order(account, slot);
 }
 
-std::uint32_t cancel_opening_trigger_orders(BlockContext& block, AccountHandle account,
-                                            std::optional<MarketId> market) {
+std::uint32_t cancel_opening_trigger_orders(BlockContext& block, AccountHandle account, std::optional<MarketId> market,
+                                            CancelReason reason) {
   TriggerOrders& orders = block.state.trigger_orders;
   if (!orders.has_orders(*account.record)) return 0;
   const std::vector<Slot> slots = orders.list_opening_orders(account.id);
@@ -50,7 +50,7 @@ std::uint32_t cancel_opening_trigger_orders(BlockContext& block, AccountHandle a
     if (order.is_exit != 0 && order.is_active()) {
       orders.clear_open_entry(slot);
     } else {
-      cancel_trigger_order(block, slot, CancelReason::cancel_all);
+      cancel_trigger_order(block, slot, reason);
     }
   }
   return static_cast<std::uint32_t>(slots.size());

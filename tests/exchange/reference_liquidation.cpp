@@ -147,6 +147,10 @@ void ReferenceModel::liquidate_position(AccountId id) {
   AccountLiquidated event{{}, saturate_amount(get_equity(id)), saturate_amount(get_maintenance_margin(id))};
   if (rules_version_ >= 6) set_points(id, get_points(id));
   mark_all_orders(id);
+  const std::size_t trigger_count = triggers_.size();
+  if (rules_version_ >= 6) cancel_opening_triggers(id, {}, CancelReason::liquidation);
+  for (std::size_t count = triggers_.size(); count < trigger_count && cancel_budget_ > 0; ++count, --cancel_budget_)
+    liquidation_budget_ += 128;
   const std::uint32_t removed_count =
       remove_marked_orders(id, CancelReason::liquidation, std::min(cancel_budget_, 16U));
   cancel_budget_ -= removed_count;

@@ -57,11 +57,11 @@ std::uint32_t ReferenceModel::count_opening_triggers(AccountId id) const {
   });
 }
 
-void ReferenceModel::cancel_opening_triggers(AccountId id, std::optional<MarketId> market) {
+void ReferenceModel::cancel_opening_triggers(AccountId id, std::optional<MarketId> market, CancelReason reason) {
   for (const TriggerId trigger_id : list_triggers(id, market)) {
     const ModelTrigger& order = triggers_[trigger_id];
     if (const std::optional<OrderId> entry = find_entry(order.bracket_number)) orders_[*entry].bracket_number = 0;
-    if (!order.is_reduce_only || order.quantity == Quantity{}) cancel_trigger(trigger_id, CancelReason::cancel_all);
+    if (!order.is_reduce_only || order.quantity == Quantity{}) cancel_trigger(trigger_id, reason);
   }
 }
 

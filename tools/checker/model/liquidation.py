@@ -7,6 +7,7 @@ from ..codec import Record
 from ..valuation import apply_rate
 from .matching import DELEVERAGE, LIQUIDATION, Match
 from .prices import Prices
+from .triggers import Triggers
 from .state import (
     ACTIVE,
     BUY,
@@ -41,7 +42,7 @@ def _make_taker(account: Account, market: Market) -> Order:
     return Order(account, 0, 0, market, SELL if size > 0 else BUY, 0, abs(size))
 
 
-class Liquidation(Prices):
+class Liquidation(Triggers, Prices):
     def __init__(self, config: Record) -> None:
         super().__init__(config)
         self.unit_count = 0  # Without those that self.events take.
@@ -201,8 +202,12 @@ class Liquidation(Prices):
         if self.rules_version >= 6:
             self.set_points(account, self.compute_points(account))
         self.mark_all_orders(account)
-        max_count = min(CANCELS_PER_LIQUIDATION, self.cancel_budget)
-        count = self.remove_cancelled_orders(account.id, "liquidation", max_count)
+        trigger_count = len(account.trigger_ids)
+        if self.rules_version >= 6:
+            self.cancel_opening_triggers(account, None, "liquidation")
+        count = min(trigger_count - len(account.trigger_ids), self.cancel_budget)
+        max_count = min(CANCELS_PER_LIQUIDATION, self.cancel_budget - count)
+        count += self.remove_cancelled_orders(account.id, "liquidation", max_count)
         self.cancel_budget -= count
         self.unit_count += UNITS_PER_EVENT * count
         taker = self.select_position(account, margin - equity)

@@ -194,13 +194,15 @@ class Triggers(Orders):
         self.cancel_trigger(self.triggers[account.trigger_ids[client_order_id]], "requested", action_index)
         return None
 
-    def cancel_opening_triggers(self, account: Account, market_index: int | None = None) -> int:
+    def cancel_opening_triggers(
+        self, account: Account, market_index: int | None = None, reason: str = "cancel_all"
+    ) -> int:
         triggers = self.list_opening_triggers(account)
         for trigger in (trigger for trigger in triggers if market_index in (None, trigger.info["market"])):
             if entry := self.find_entry(trigger):
                 entry.bracket_number = 0
             if not (trigger.bracket_number and trigger.info["quantity"]):
-                self.cancel_trigger(trigger, "cancel_all")
+                self.cancel_trigger(trigger, reason)
         return len(triggers)
 
     def cancel_all(self, account: Account, action_index: int) -> None:
