@@ -262,7 +262,7 @@ Rejection execute_system_action(BlockContext& block, const PublicKey& signer, Ac
   }
   for (const OraclePrice& price : action.prices) {
     block.state.markets.record_oracle_price(oracle - config.oracle_keys.begin(), price, action.publish_time_ms,
-                                            block.globals.time_ms);
+                                            block.globals);
   }
   block.events.emplace_back(OraclePricesAccepted{index});
   return std::nullopt;

@@ -60,7 +60,8 @@ void ReferenceModel::store_report(ModelMarket& market, std::int64_t price, UnixT
   oracle.price = price;
   oracle.publish_ms = publish_ms;
   oracle.receive_ms = now_ms_;
-  if (!market.valid_until_ms || !is_far(market, price, market.info.oracle_price.value)) {
+  if (!market.valid_until_ms || (rules_version_ >= 6 && market.is_delisted) ||
+      !is_far(market, price, market.info.oracle_price.value)) {
     if (!oracle.disputed_price) oracle.start_ms = now_ms_;
     oracle.claimed_price.reset();
   } else if (can_dispute(oracle) && (!oracle.claimed_price || is_far(market, price, *oracle.claimed_price) ||

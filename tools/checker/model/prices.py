@@ -7,7 +7,19 @@ from ..events import MARKET_STATUS
 from ..valuation import PPM
 from .loss_budget import compute_budgeted_loss, compute_fill_loss, is_budgeted
 from .matching import Matching
-from .state import ACTIVE, BUY, EVENT, MAX_PRICE, SELL, SIGNS, Market, clamp_value, divide_truncated, encode_amount
+from .state import (
+    ACTIVE,
+    BUY,
+    EVENT,
+    FULL_MARGIN_STALE_SECONDS,
+    MAX_PRICE,
+    SELL,
+    SIGNS,
+    Market,
+    clamp_value,
+    divide_truncated,
+    encode_amount,
+)
 
 MAX_FUNDING_INDEX = 2**61
 MAX_SAMPLED_LEVEL_COUNT = 1000
@@ -38,7 +50,9 @@ class Prices(Matching):
                 return "invalid_price"
         for entry in prices:
             market = self.markets[entry["market"]]
-            market.reports.store_report(signer, entry["price"], publish_time_ms, market.oracle, self.now_ms)
+            # No report is far from itself.
+            reference_price = entry["price"] if self.rules_version >= 6 and market.is_delisted else market.oracle
+            market.reports.store_report(signer, entry["price"], publish_time_ms, reference_price, self.now_ms)
         self.next_price_update_ms = 0
         self.events.append((EVENT["OraclePricesAccepted"], action_index))
         return None
@@ -132,8 +146,12 @@ class Prices(Matching):
             if 0 < market.delisting_time_ms <= self.now_ms and is_settled:
                 market.is_delisted = True
                 self.changed_markets.add(market)
-            if market.get_status() == MARKET_STATUS["stale"] and market.open_interest and market.mark == market.oracle:
-                market.stale_seconds = min(market.stale_seconds + 1, self.config["max_stale_seconds"])
+            max_seconds = self.config["max_stale_seconds"]
+            if market.is_halted:
+                max_seconds = min(max_seconds - 1, FULL_MARGIN_STALE_SECONDS) if self.rules_version >= 6 else 0
+            is_counted = market.is_stale and not market.is_delisted and market.mark == market.oracle
+            if is_counted and market.open_interest and market.stale_seconds < max_seconds:
+                market.stale_seconds += 1
                 self.update_lot_values([market])
             self.sample_premium(market, max_order_id)
 
