@@ -10,7 +10,7 @@ using namespace exchange;
 
 void import_market(State& state, MarketId id, const MarketRecord& record, UnixTimeMs time_ms) {
   for (std::size_t index = 0; const auto& [publish_time_ms, price] : record.reports)
-    state.markets.record_oracle_price(index++, {id, price}, publish_time_ms, time_ms);
+    state.markets.record_oracle_price(index++, {id, price}, publish_time_ms, {.time_ms = time_ms});
   state.markets.import_market({.market = id,
                                .mark_price = record.mark_price.value != 0 ? record.mark_price : record.oracle_price,
                                .is_stale = !record.is_fresh,

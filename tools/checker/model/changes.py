@@ -4,7 +4,6 @@ from ..codec import Record
 from .leverage import Leverage
 from .liquidation import Liquidation
 from .state import BUY, SELL, Market, clamp_value
-from .triggers import Triggers
 
 
 def update_keys(keys: list[bytes], update: Record, role: str) -> list[bytes]:
@@ -20,7 +19,7 @@ def list_market_updates(configs: list[Record], update: Record) -> list[tuple[int
     ]
 
 
-class Changes(Leverage, Triggers, Liquidation):
+class Changes(Leverage, Liquidation):
     def apply_update(self, update: Record) -> None:
         old_market_count, has_raised_margin = len(self.markets), False
         for config in update["add_markets"]:

@@ -24,7 +24,6 @@ class Collateral(Book):
         self.owner_keys: list[bytes] = []  # By account id.
         self.last_withdrawal_id = 0
         self.bridge_records: list[Event] = []  # Of this block.
-        self.signer = b""  # Of the executing request.
 
     def add_bridge_record(self, name: str, account: Account, **fields: object) -> None:
         fields |= {"owner": self.owner_keys[account.id], "account_id": account.id, "account_sequence": account.sequence}

@@ -7,7 +7,6 @@ from ..codec import Record
 from ..valuation import apply_rate
 from .matching import DELEVERAGE, LIQUIDATION, Match
 from .prices import Prices
-from .triggers import Triggers
 from .state import (
     ACTIVE,
     BUY,
@@ -22,6 +21,7 @@ from .state import (
     divide_truncated,
     encode_amount,
 )
+from .triggers import Triggers
 
 TAKER_FEE_INDEX = -4  # Among the values of a Fill.
 UNITS_PER_EVENT = 128
@@ -252,11 +252,14 @@ class Liquidation(Triggers, Prices):
         while True:
             if not (maker := self.find_maker(market, taker.side, price)):
                 self.deleverage_position(taker, get_close_price(-gain))
-            elif reason := self.check_maker(match, maker):
-                self.cancel_open_order(maker, reason)
             else:
-                self.fill_order(match, maker)
-                self.review_parties(taker, [maker.account])
+                if reason := self.check_maker(match, maker):
+                    self.cancel_open_order(maker, reason)
+                else:
+                    self.fill_order(match, maker)
+                if taker.open_quantity:
+                    self.crosses_book(market, taker.side, price)  # Each step detaches the orders after it.
+                self.review_parties(taker, [] if reason else [maker.account])
             if taker.open_quantity == 0 or self.get_remaining_units() <= 0:
                 return
 

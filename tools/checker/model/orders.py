@@ -19,7 +19,6 @@ class Orders(Matching):
         super().__init__(config)
         self.schedule_rejection: str | None = None  # Of the request's latest schedule_cancel_all.
         self.is_signed_by_trade_key = False
-        self.signer = b""
 
     def has_new_exits(self) -> bool:
         return False

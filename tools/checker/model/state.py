@@ -201,6 +201,7 @@ class State:
         self.accounts: dict[bytes, Account] = {}  # By owner key.
         self.visit_costs: list[int] = []  # By Account.pass_index: the units that a pass spends on the account.
         self.rules_version = MAX_RULES_VERSION  # Of the next block.
+        self.signer = b""  # Of the executing request.
         self.height = 0
         self.now_ms = 0
         self.previous_ms = 0

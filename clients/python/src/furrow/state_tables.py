@@ -222,6 +222,8 @@ class Account:
     trade_key_loss_time_ms: int
     trigger_order_count: int
     leverage_limit_count: int
+    earlier_key_loss: int
+    earlier_key_loss_time_ms: int
 
 
 ACCOUNTS = Table(
@@ -246,6 +248,8 @@ ACCOUNTS = Table(
         "trade_key_loss_time_ms": (80, "u64"),
         "trigger_order_count": (88, "u32"),
         "leverage_limit_count": (92, "u32"),
+        "earlier_key_loss": (96, "i64"),
+        "earlier_key_loss_time_ms": (104, "u64"),
     },
 )
 

@@ -2073,6 +2073,8 @@ export interface AccountRow {
   tradeKeyLossTimeMs: bigint;
   triggerOrderCount: number;
   leverageLimitCount: number;
+  earlierKeyLoss: bigint;
+  earlierKeyLossTimeMs: bigint;
 }
 
 export interface PortfolioRow {
@@ -2238,6 +2240,8 @@ export const TABLE_LAYOUTS: Record<keyof TableRows, TableLayout> = {
       tradeKeyLossTimeMs: [80, "u64"],
       triggerOrderCount: [88, "u32"],
       leverageLimitCount: [92, "u32"],
+      earlierKeyLoss: [96, "i64"],
+      earlierKeyLossTimeMs: [104, "u64"],
     },
   },
   portfolios: {

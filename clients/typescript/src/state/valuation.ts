@@ -92,7 +92,13 @@ export class MarketValuation {
   }
 }
 
-export function computeAllowance(genesis: Genesis, account: AccountRow, equity: bigint, timeMs: bigint, rulesVersion: bigint): Allowance {
+export function computeAllowance(
+  genesis: Genesis,
+  account: AccountRow,
+  equity: bigint,
+  timeMs: bigint,
+  rulesVersion: bigint,
+): Allowance {
   const maxCapacity = BigInt(genesis.exchange.limits.maxActionsPerSecond) * POINTS_PER_ACTION;
   const maxRefill = maxCapacity / PERIODS_PER_SECOND;
   const ratePrice = convertMicros(genesis, "collateralPerActionRateMicros");
@@ -130,7 +136,8 @@ export function computeWithdrawableAmount(
 export function computeLossBudget(account: AccountRow, equity: bigint, timeMs: bigint, rulesVersion: bigint): bigint {
   const limit = (getMax(0n, equity) * BigInt(account.tradeKeyLossLimitPpm)) / PARTS_PER_MILLION;
   if (rulesVersion >= 6n) {
-    const getRecentLoss = (loss: bigint, lossTimeMs: bigint) => (timeMs < lossTimeMs + LOSS_BUDGET_PERIOD_MS ? loss : 0n);
+    const getRecentLoss = (loss: bigint, lossTimeMs: bigint) =>
+      timeMs < lossTimeMs + LOSS_BUDGET_PERIOD_MS ? loss : 0n;
     const earlierLoss = getRecentLoss(account.earlierKeyLoss, account.earlierKeyLossTimeMs);
     return getMax(0n, limit - earlierLoss - getRecentLoss(account.tradeKeyLoss, account.tradeKeyLossTimeMs));
   }
