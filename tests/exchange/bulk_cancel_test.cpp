@@ -206,5 +206,35 @@ TEST_F(BulkCancelTest, DueScheduleCannotBeMovedAndCancelsNoLaterOrder) {
               ElementsAre(testing::Field(&Fill::price, Price{98'000})));
 }
 
+TEST_P(BulkCancelTest, BlockDetachesALimitedNumberAndLaterBlocksContinue) {
+  for (const auto kind : {TimeInForce::immediate_or_cancel, TimeInForce::fill_or_kill}) {
+    start_with_dollars({10'000, 10'000, 10'000});
+    place_orders(make_bids(0));
+    place_orders(make_bids(0, 1), 1);
+    execute_after_cancel({});
+    // 76 to 100 are ahead of the live bid, and a block detaches 10 + 20.
+    std::uint32_t block_count = 0;
+    for (std::uint64_t lots = 0; lots == 0 && block_count < 10; ++block_count) {
+      block_.detach_pool_count = 20;
+      add_request(2, {make_order(0, Side::sell, 99'000, 200, kind), make_order(1, Side::sell, 99'000, 200, kind)});
+      lots = count_filled_lots(execute_block());
+    }
+    EXPECT_EQ(block_count, GetParam() == BulkCancelKind::schedule ? 4 : 3);
+  }
+}
+
+TEST_F(BulkCancelTest, CancelledOrdersOfOneMarketDoNotStopTheTakersOfAnother) {
+  start_with_dollars({10'000, 10'000, 10'000});
+  place_orders(make_bids(0));
+  place_orders(make_bids(kBidCount, 10, 1));
+  place_orders(make_bids(0, 1, 1), 1);
+  place_orders({CancelAll{}});
+  block_.detach_pool_count = 20;
+  const PlaceOrder sale = make_taker(Side::sell, 99'000, 200);
+  const std::vector<Event> events = execute_request(2, {sale, set_market(1, sale)});
+  EXPECT_THAT(list_cancel_reasons<RemainderCancelled>(events), ElementsAre(CancelReason::match_limit));
+  EXPECT_EQ(count_filled_lots(events), 200);
+}
+
 }  // namespace
 }  // namespace furrow::exchange

@@ -56,5 +56,12 @@ TEST_F(CollateralTest, FillsOfALiquidationAddUpToTheChangeOfCollateral) {
   EXPECT_EQ(get_account(0).collateral, collateral);
 }
 
+TEST_F(DefaultRulesTest, RequestWithAnOversizedDestinationIsSkipped) {
+  start_with_dollars({1'000});
+  EXPECT_THAT(list_rejections(execute_request(0, {WithdrawTo{1, Bytes(128)}})),
+              testing::ElementsAre(RejectReason::invalid_destination));
+  EXPECT_THAT(execute_request(0, {CancelAll{}, WithdrawTo{1, Bytes(129)}}), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace furrow::exchange

@@ -52,7 +52,7 @@ TEST_F(ConfigChangeTest, DiscardedChangeHasNoEffect) {
   EXPECT_THAT(list_rejections(execute_request(0, {CancelAllInMarket{{2}}})), ElementsAre(RejectReason::unknown_market));
 }
 
-TEST_F(ConfigChangeTest, HaltedMarketOnlyCancelsAndItsMarginDoesNotRiseWithoutPrices) {
+TEST_F(ConfigChangeTest, HaltedMarketOnlyCancels) {
   start_with_dollars({20'000, 20'000});
   set_oracle_price(kMarkPrice);
   execute_trade(0, 1);
@@ -61,10 +61,8 @@ TEST_F(ConfigChangeTest, HaltedMarketOnlyCancelsAndItsMarginDoesNotRiseWithoutPr
   EXPECT_THAT(list_rejections(execute_request(0, {make_order(2, Side::buy, 95'000, 1'000),
                                                   ReplaceOrder{{1}, {99'000}, {1'000}}, CancelOrder{{1}}})),
               ElementsAre(RejectReason::market_halted, RejectReason::market_halted));
-  const Amount initial_margin = get_account(0).initial_margin;
   exceed_max_oracle_age();
   execute_blocks(20);
-  EXPECT_EQ(get_account(0).initial_margin, initial_margin);
   update_market({.is_halted = false});
   set_oracle_price(kMarkPrice);
   execute_trade(1, 0);
@@ -180,6 +178,40 @@ TEST_F(ConfigChangeTest, InvalidUpdateNamesItsCause) {
     ASSERT_FALSE(result) << message;
     EXPECT_THAT(result.error().message, HasSubstr(message));
   }
+}
+
+TEST_F(ConfigChangeTest, HaltedMarketWithoutPricesNeedsTheStaleMarginButKeepsItsPositions) {
+  config_.max_stale_seconds = 10;
+  start_with_dollars({20'000, 20'000});
+  set_oracle_price(kMarkPrice);
+  execute_trade(0, 1);
+  update_market({.is_halted = true});
+  exceed_max_oracle_age();
+  execute_blocks(80);
+  EXPECT_EQ(get_account(0).initial_margin, (10'000 + 250) * kDollar);  // 9 of 3,600 seconds.
+}
+
+TEST_F(ConfigChangeTest, ReportsWhileAMarketIsDelistedPutNoOracleIntoCooldown) {
+  start_with_dollars({20'000});
+  const auto publish_prices = [&](const std::vector<std::uint32_t>& prices) {
+    add_oracle_prices(prices);
+    execute_blocks(40);
+  };
+  publish_prices({kMarkPrice, kMarkPrice, kMarkPrice});
+  publish_prices({103'000, 103'000, 103'000});
+  update_market({.delisting_time_ms = 1});
+  execute_blocks(4);
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_EQ(get_market().status, MarketStatus::delisted);
+    publish_prices({110'000, 110'000, 110'000});
+    publish_prices({103'000, 103'000, 103'000});
+    update_market({.delisting_time_ms = 0});
+    if (round == 0) update_market({.delisting_time_ms = 1});
+    execute_blocks(4);
+  }
+  ASSERT_EQ(get_market().status, MarketStatus::active);
+  publish_prices({80'000});
+  EXPECT_EQ(get_market().status, MarketStatus::disputed);
 }
 
 }  // namespace

@@ -51,7 +51,7 @@ TEST_F(LossBudgetTest, BudgetRefillsInADayOrFromAGainUpToTheLimit) {
   start_with_trade_key();
   trade_with_accomplice(Side::buy, kMarkPrice, kLots);
   trade_with_accomplice(Side::sell, 90'000, kLots);
-  for (const Amount expected_dollars : {4'000, 9'000, 9'000}) {
+  for (const Amount expected_dollars : {0, 9'000, 9'000}) {
     block_.time_ms += 12 * kHourMs;
     execute_block();
     EXPECT_EQ(get_budget_dollars(), expected_dollars);
@@ -154,6 +154,52 @@ TEST_F(LossBudgetTest, NoSeriesOfTradesPassesMoreThanTheLimitToAnAccomplice) {
     EXPECT_LE(max_gain, 10'018) << "seed " << seed;
     EXPECT_GT(max_gain, 0) << "seed " << seed;
   }
+}
+
+TEST_F(LossBudgetTest, OwnersExitIsBudgetedOnceATradeKeyEnlargesItsEntry) {
+  for (const bool is_maker : {false, true}) {
+    start_with_trade_key();
+    const ExitOrder exit{TriggerKind::take_profit, {100'100}, {2}, Price{95'000}};
+    execute_request(
+        0, {PlaceBracketOrder{.price = {99'000}, .quantity = {1'000}, .client_order_id = {1}, .exits = {exit}}});
+    const PlaceOrder ask = make_order(1, Side::sell, kMarkPrice, 9 * kLots);
+    if (!is_maker) execute_request(1, {ask});
+    execute_as_trade_key(ReplaceOrder{{1}, {kMarkPrice}, {9 * kLots}});
+    if (is_maker) execute_request(1, {ask});
+    execute_request(1, {make_order(2, Side::buy, 95'000, 9 * kLots)});
+    EXPECT_THAT(list_cancel_reasons<RemainderCancelled>(set_oracle_price(100'100)),
+                ElementsAre(CancelReason::trade_key_loss_limit));
+  }
+}
+
+TEST_F(LossBudgetTest, OwnersStopLossIsBudgetedOnlyIfATradeKeyEnlargesWhatItCloses) {
+  for (const std::optional<Quantity> quantity : {std::optional<Quantity>{}, {{9 * kLots}}, {{kLots}}}) {
+    start_with_trade_key();
+    execute_trade(0, 1);
+    execute_request(
+        0, {PlaceTriggerOrder{{0}, Side::sell, TriggerKind::stop_loss, {99'900}, {2}, quantity, Price{90'000}}});
+    ASSERT_EQ(count_filled_lots(trade_with_accomplice(Side::buy, kMarkPrice, 8 * kLots)), 8 * kLots);
+    execute_request(1, {make_order(2, Side::buy, 91'000, 9 * kLots)});
+    EXPECT_EQ(count_filled_lots(set_oracle_price(99'900)), quantity == Quantity{kLots} ? kLots : 0);
+  }
+}
+
+TEST_F(LossBudgetTest, NoDayHasMoreLossesThanTheLimit) {
+  config_.markets[0].maker_fee_ppm = config_.markets[0].taker_fee_ppm = 0;
+  start_with_trade_key();
+  std::vector<Amount> equities{get_account(0).equity};  // Before each hour's trades.
+  for (std::size_t hour = 0; hour < 100; ++hour) {
+    // Small losses come first, and try to start the day early.
+    const Amount loss_dollars = std::clamp<Amount>(get_budget_dollars() - 200, 0, hour < 20 ? 1 : 9'000);
+    if (count_filled_lots(trade_with_accomplice(Side::buy, kMarkPrice + loss_dollars, kLots)) != 0)
+      trade_with_accomplice(Side::sell, kMarkPrice, kLots);
+    equities.push_back(get_account(0).equity);
+    const Amount old_equity = equities[hour - std::min<std::size_t>(hour, 22)];
+    ASSERT_LE(old_equity - equities.back(), old_equity / 10) << "hour " << hour;
+    block_.time_ms += kHourMs;
+    execute_block();
+  }
+  EXPECT_LT(equities.back(), 85'000 * kDollar);
 }
 
 }  // namespace

@@ -273,7 +273,7 @@ TEST_F(SessionTest, NewRecordsCostMoreBeyondAQuarterOfTheTableAndAFullTableSkips
 }
 
 // The limits are a thousandth of their defaults. Each account withdraws its $1, and then opens all the sessions it can.
-TEST_F(SessionTest, EmptyAccountsThatFillTheTableLeaveATradersCancelFinal) {
+TEST_F(SessionTest, EmptyAccountsLeaveAQuarterOfTheTableToFundedOnes) {
   constexpr std::uint32_t kAccountCount = 1'600;
   config_.limits.max_accounts /= 1'000;
   config_.limits.max_sessions /= 1'000;
@@ -287,12 +287,17 @@ TEST_F(SessionTest, EmptyAccountsThatFillTheTableLeaveATradersCancelFinal) {
       block_.requests.back().nonce = nonce;
     }
   }
-  ASSERT_GE(select_events<SessionAdvanced>(execute_block()).size(), config_.limits.max_sessions);
-  for (const std::uint64_t nonce : {0, 1}) {
+  block_interval_ms_ = 0;
+  const std::size_t record_count = select_events<SessionAdvanced>(execute_block()).size();
+  ASSERT_GE(record_count, config_.limits.max_sessions * 3 / 4);
+  EXPECT_LT(record_count, config_.limits.max_sessions * 7 / 8);
+  for (std::uint64_t nonce = 0; nonce < 20; ++nonce) {
+    EXPECT_FALSE(check_request(make_request({2}, {}, nonce)).is_session_table_full);
     EXPECT_TRUE(execute_alone(make_request({2}, {CancelOrder{{1}}}, nonce)));
     EXPECT_FALSE(execute_alone(make_request({1}, {make_bid(1)}, nonce)));
   }
-  EXPECT_TRUE(check_request(make_request({1}, {}, 2)).is_session_table_full);
+  exhaust_allowance();
+  EXPECT_TRUE(check_request(make_request({1}, {}, 20)).is_session_table_full);
 }
 
 }  // namespace

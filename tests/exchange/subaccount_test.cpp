@@ -65,7 +65,7 @@ TEST_F(SubaccountTest, GetsTheAllowanceOfAnyAccountThatATransferCreates) {
 
 TEST_F(SubaccountTest, RefundedSubaccountTakesItsActionsFromTheParent) {
   execute_request(0, {Transfer{subaccount_key_, 100 * kDollar}});
-  execute_as(parent_key_, subaccount_key_, {Transfer{parent_key_, 100 * kDollar}});
+  execute_as(parent_key_, subaccount_key_, std::vector<Action>(50, Transfer{parent_key_, 100 * kDollar}));
   ASSERT_EQ(get_account(2).remaining_allowance, 0);
   execute_request(1, {Transfer{subaccount_key_, 1}});
   ASSERT_EQ(get_account(2).remaining_allowance, 0);
@@ -119,6 +119,45 @@ TEST_F(SubaccountTest, LiquidationLeavesTheParentUntouched) {
   EXPECT_THAT(get_account(2).positions, IsEmpty());
   EXPECT_EQ(get_account(0).equity, parent.equity);
   EXPECT_EQ(get_account(0).last_sequence, parent.last_sequence);
+}
+
+TEST_F(SubaccountTest, TransfersBackAndForthTakeOnlyTheirOwnActions) {
+  block_interval_ms_ = 0;
+  for (int count = 0; count < 15; ++count) {
+    execute_request(0, {Transfer{subaccount_key_, 5'000 * kDollar}});
+    ASSERT_THAT(
+        select_events<Transferred>(execute_as(parent_key_, subaccount_key_, {Transfer{parent_key_, 5'000 * kDollar}})),
+        testing::SizeIs(1));
+  }
+  EXPECT_GE(get_account(0).remaining_allowance, 3'950);  // $4,999 save up 4,000.
+  EXPECT_EQ(get_account(2).remaining_allowance, 49);
+}
+
+TEST_F(SubaccountTest, LossLeavesTheAllowanceForAClose) {
+  execute_request(0, {Transfer{subaccount_key_, 50 * kDollar}});
+  execute_request(1, {make_order(1, Side::sell, kMarkPrice, 4'000)});
+  execute_as(parent_key_, subaccount_key_, {make_taker(Side::buy, kMarkPrice, 4'000)});
+  set_oracle_price(95'000);
+  ASSERT_THAT(get_account(2).positions, testing::SizeIs(1));
+  EXPECT_GE(get_account(2).remaining_allowance, 49);
+}
+
+TEST_F(SubaccountTest, RemainderOfALiquidationCanBeReturned) {
+  for (const bool has_used_allowance : {false, true}) {
+    start_with_dollars({10'000, 1'000'000});
+    execute_request(0, {Transfer{subaccount_key_, 200 * kDollar}});
+    execute_request(1, {make_order(1, Side::sell, kMarkPrice, 15'000)});
+    execute_as(parent_key_, subaccount_key_, {make_taker(Side::buy, kMarkPrice, 15'000)});
+    if (has_used_allowance) {
+      execute_as(parent_key_, subaccount_key_, std::vector<Action>(get_account(2).remaining_allowance, Withdraw{0}));
+      block_.time_ms += 20'000;
+    }
+    set_oracle_price(86'750);
+    const Amount remainder = get_account(2).withdrawable_amount;
+    ASSERT_THAT(remainder, testing::AllOf(testing::Gt(0), testing::Lt(kDollar)));
+    execute_as(parent_key_, subaccount_key_, {Transfer{parent_key_, remainder}});
+    EXPECT_EQ(get_account(2).equity, 0) << has_used_allowance;
+  }
 }
 
 }  // namespace

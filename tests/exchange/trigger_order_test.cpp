@@ -169,7 +169,7 @@ TEST_F(TriggerOrderTest, ExitsFollowTheFillsOfAReplacedEntryAndKeepWhatTheOtherE
   const std::vector<Event> events = move_price(105'000, 500);
   EXPECT_EQ(count_filled_lots(events), 500);
   EXPECT_THAT(list_cancel_reasons<OrderCancelled>(events), ElementsAre(CancelReason::exit_fired));
-  EXPECT_THAT(list_exit_lots(), ElementsAre(2'500));
+  EXPECT_THAT(list_exit_lots(), ElementsAre(2'500, 2'500));
   EXPECT_EQ(count_filled_lots(move_price(95'000)), 2'500);
   EXPECT_THAT(get_account(kTrader).positions, IsEmpty());
 }
@@ -209,6 +209,95 @@ TEST_F(TriggerOrderTest, CrashFiresAHundredThousandOrdersWithinEachBlocksBudgetA
   }
   EXPECT_EQ(filled_lots, kTotalLots);
   EXPECT_EQ(get_market().open_interest, Quantity{});
+}
+
+TEST_F(TriggerOrderTest, RejectedScheduleRejectsOnlyATriggerOrderThatCanOpenAPosition) {
+  start_with_long_position();
+  const PlaceTriggerOrder opening{{0}, Side::buy, stop_loss, {101'000}, {1}, Quantity{kLots}, {}, 0, false};
+  EXPECT_THAT(list_rejections(execute_request(
+                  kTrader, {ScheduleCancelAll{block_.time_ms}, opening, make_close(2, stop_loss, 97'000)})),
+              ElementsAre(RejectReason::invalid_time, RejectReason::invalid_time));
+  EXPECT_THAT(get_account(kTrader).trigger_orders,
+              ElementsAre(testing::Field(&TriggerOrderInfo::is_reduce_only, true)));
+}
+
+TEST_F(TriggerOrderTest, ReplaceIsRejectedIfAnExitWouldFireAtItsFill) {
+  start_with_dollars({50'000, 10'000'000});
+  PlaceBracketOrder bracket = make_bracket(96'000);
+  bracket.exits[1].trigger_price = {98'000};
+  execute_request(kTrader, {bracket});
+  for (const std::uint32_t price : {100'100, 98'000, 95'000}) {
+    EXPECT_THAT(list_rejections(execute_request(kTrader, {ReplaceOrder{{1}, {price}, {kLots}}})),
+                ElementsAre(RejectReason::trigger_price_reached))
+        << price;
+  }
+  EXPECT_THAT(list_rejections(execute_request(kTrader, {ReplaceOrder{{1}, {97'999}, {kLots}}})), IsEmpty());
+}
+
+TEST_F(TriggerOrderTest, StopLossWithoutLiquidityStaysArmedForWhatItDidNotClose) {
+  start_with_long_position();
+  execute_request(kTrader, {make_close(1, stop_loss, 99'000)});
+  EXPECT_THAT(select_events<TriggerOrderFired>(set_oracle_price(98'000)), SizeIs(1));
+  EXPECT_THAT(execute_block(), IsEmpty());
+  EXPECT_EQ(count_filled_lots(move_price(97'999, kLots / 4)), kLots / 4);
+  EXPECT_EQ(count_filled_lots(move_price(97'998)), 3 * kLots / 4);
+  EXPECT_THAT(get_account(kTrader).trigger_orders, IsEmpty());
+}
+
+TEST_F(TriggerOrderTest, StopLossIsArmedAgainWithoutAllowanceButNotOnceItRests) {
+  config_.limits.max_actions_per_second = 10;
+  start_with_long_position();
+  PlaceTriggerOrder limit_order = make_close(2, stop_loss, 99'000);
+  limit_order.limit_price = {98'500};
+  execute_request(kTrader, {make_close(1, stop_loss, 99'000), limit_order});
+  block_interval_ms_ = 0;
+  for (int count = 0; count < 10; ++count) add_request(kTrader, {Withdraw{0}});
+  execute_block();
+  block_.time_ms += 100;
+  ASSERT_EQ(get_account(kTrader).remaining_allowance, 0);
+  EXPECT_THAT(select_events<TriggerOrderFired>(set_oracle_price(98'000)), SizeIs(2));
+  EXPECT_THAT(get_account(kTrader).trigger_orders,
+              ElementsAre(testing::Field(&TriggerOrderInfo::client_order_id, ClientOrderId{1})));
+  EXPECT_EQ(get_account(kTrader).open_order_count, 1);
+}
+
+TEST_F(TriggerOrderTest, OwnersCancelAllRemovesOnlyTheStopLossesOfRevokedKeys) {
+  start_with_long_position();
+  const auto add_key_request = [&](std::uint64_t key_number, const Action& action) {
+    block_.requests.push_back({.signer = make_key(key_number), .owner = make_key(kTrader), .actions = {action}});
+  };
+  add_request(kTrader, {make_close(1, stop_loss, 90'000)});
+  for (const std::uint64_t key_number : {7, 8, 9}) {
+    add_request(kTrader, {AddTradeKey{make_key(key_number)}});
+    add_key_request(key_number, make_close(key_number, stop_loss, 90'000));
+  }
+  add_request(kTrader, {RevokeTradeKey{make_key(7)}});
+  add_key_request(9, CancelAll{});
+  EXPECT_THAT(select_events<TriggerOrderCancelled>(execute_block()), IsEmpty());
+  std::vector<std::uint64_t> cancelled_ids;
+  for (const auto& event : select_events<TriggerOrderCancelled>(
+           execute_request(kTrader, {CancelAll{}, RevokeTradeKey{make_key(8)}, CancelAll{}})))
+    cancelled_ids.push_back(event.order.client_order_id.value);
+  EXPECT_THAT(cancelled_ids, ElementsAre(7, 8));
+}
+
+TEST_F(TriggerOrderTest, CancelAllOfOpeningTriggerOrdersNeedsNoAllowance) {
+  start_with_dollars({1'000});
+  block_interval_ms_ = 0;
+  add_request(kTrader, {PlaceTriggerOrder{{0}, Side::buy, stop_loss, {101'000}, {1}, Quantity{1}, {}, 0, false}});
+  for (int count = 0; count < 2'000; ++count) add_request(kTrader, {CancelOrder{{2}}});
+  execute_block();
+  ASSERT_THAT(execute_request(kTrader, {CancelOrder{{2}}}), IsEmpty());
+  EXPECT_THAT(select_events<TriggerOrderCancelled>(execute_request(kTrader, {CancelAll{}})), SizeIs(1));
+}
+
+TEST_F(TriggerOrderTest, LiquidationCancelsOnlyTheOrdersThatCouldOpenAPosition) {
+  start_with_long_position(10'100);
+  execute_request(kTrader, {PlaceTriggerOrder{{0}, Side::buy, take_profit, {90'000}, {1}, Quantity{1}, {}, 0, false},
+                            make_close(2, stop_loss, 90'000)});
+  EXPECT_THAT(list_cancel_reasons<TriggerOrderCancelled>(move_price(94'500)), ElementsAre(CancelReason::liquidation));
+  EXPECT_THAT(get_account(kTrader).trigger_orders,
+              ElementsAre(testing::Field(&TriggerOrderInfo::is_reduce_only, true)));
 }
 
 }  // namespace

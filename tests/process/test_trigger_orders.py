@@ -91,7 +91,7 @@ def test_fired_limit_order_rests_under_its_id_and_one_without_margin_is_rejected
         furrow.attach_exits(market.make_order("buy", "990", "1"))
 
 
-def test_revoked_trade_key_leaves_only_its_stop_loss_which_outlasts_an_empty_loss_budget(
+def test_trade_keys_stop_loss_outlasts_an_empty_loss_budget_but_not_a_revocation_and_a_cancel_all(
     shared_localnet, client, key, unused_keys
 ):
     market, trade_key = client.get_market(TRADE_KEY_MARKET), furrow.generate_key()
@@ -107,15 +107,19 @@ def test_revoked_trade_key_leaves_only_its_stop_loss_which_outlasts_an_empty_los
     entry = market.make_trigger_order("take_profit", "buy", "995", "100", is_reduce_only=False)
     stop_loss = market.make_trigger_order("stop_loss", "sell", "990")
     client.execute_actions(entry, stop_loss, key=trade_key.as_trade_key(key.public_key)).raise_for_rejection()
-    client.execute_actions(furrow.RevokeTradeKey(trade_key.public_key), furrow.CancelAll())
+    client.execute_actions(furrow.CancelAll())
     publish_price(shared_localnet, client, market, "990")
     assert [(row.status, row.cancel_reason) for row in client.iterate_trigger_history()] == [
         ("fired", "trade_key_loss_limit"),
         ("cancelled", "cancel_all"),
     ]
     assert [order.trigger_price for order in client.fetch_account().trigger_orders] == [98_999]
-    publish_price(shared_localnet, client, market, "985")
-    assert client.fetch_account().positions == []
+    take_profit = market.make_trigger_order("take_profit", "sell", "1100")
+    client.execute_actions(take_profit, key=trade_key.as_trade_key(key.public_key)).raise_for_rejection()
+    client.execute_actions(furrow.RevokeTradeKey(trade_key.public_key))
+    assert len(client.fetch_account().trigger_orders) == 2
+    client.execute_actions(furrow.CancelAll())
+    assert client.fetch_account().trigger_orders == []
 
 
 def test_commands_place_show_and_cancel_trigger_orders(shared_localnet, client, key_file):

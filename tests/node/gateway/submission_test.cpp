@@ -157,6 +157,14 @@ TEST(SubmissionExpiryTest, RefusesAnExpiryWithinOneBlockInterval) {
   EXPECT_EQ(response.get_field("/code"), "expiry_too_soon");
 }
 
+TEST_F(SubmissionTest, RefusesAnOversizedDestination) {
+  const crypto::Signer& signer = get_test_signer(FakeValidator::kTraderIndex);
+  const exchange::RequestBody body{
+      signer.get_public_key(), {}, 0, read_unix_time_ms() + 30'000, {exchange::WithdrawTo{1, Bytes(129)}}};
+  EXPECT_EQ(submit_refused_request(sign_request(validator.get_chain().get_id(), body, signer).bytes),
+            ErrorCode::too_large);
+}
+
 TEST_F(SubmissionTest, AcceptsTheBridgeKeyWithoutAnAccount) {
   client.send_frame(SubmitFrame{{validator.make_request(30'000, FakeValidator::kBridgeIndex).bytes}});
   EXPECT_EQ(client.receive_frame<AcceptedFrame>().request_ids.size(), 1);
