@@ -49,6 +49,7 @@ void CollusionFlow::draw_config() {
     market.max_funding_rate_ppm = max_funding_rate_ppm;
     market.impact_notional_micros = 100 * kDollar;
   }
+  if (conditions_.has_cheap_market) config_.markets.back().initial_price = {200};
   // Fees would hide a small profit.
   if (draw_flag(0.3)) {
     for (MarketConfig& market : config_.markets) market.maker_fee_ppm = -market.taker_fee_ppm;
@@ -187,7 +188,9 @@ void CollusionFlow::move_prices(const EventLedger& ledger) {
     if (conditions_.has_single_gap() ? height_ == kGapHeight : may_gap && draw_flag(0.1))
       change_ppm = draw_element({-500'000, -200'000, -80'000, 80'000, 300'000, 900'000});
     if (conditions_.has_hedges && change_ppm > 0) change_ppm *= 4;  // A hedge falls below half its margin.
-    market.price = std::clamp<std::int64_t>(offset_price(market.price, change_ppm).value, 20'000, 500'000);
+    const std::int64_t initial_price = config_.markets[id.value].initial_price.value;
+    market.price =
+        std::clamp<std::int64_t>(offset_price(market.price, change_ppm).value, initial_price / 5, 5 * initial_price);
     if (conditions_.has_hedges && id.value == 1) market.price = markets_.front().price;
     if (conditions_.has_single_gap()) continue;
     // The oracles can fail under the other conditions too, but the price then stays constant.
@@ -253,6 +256,31 @@ void CollusionFlow::add_group_triggers(const EventLedger& ledger, std::uint32_t 
   if (draw_flag(0.5)) block.requests.push_back(make_request(member, make_debit_series(Withdraw{})));
 }
 
+// The partner fills the enlarged entry, and waits for its exit at a price that favors the partner.
+void CollusionFlow::add_replaced_entry(const EventLedger& ledger, std::uint32_t member, std::uint32_t partner,
+                                       TestBlock& block) {
+  const std::uint32_t account = conditions_.has_outside_trades && draw_flag(0.3) ? kTradeKeyOwner : member;
+  const MarketId market = draw_market();
+  const Side side = draw_element({Side::buy, Side::sell});
+  const auto offset_mark = [&](std::int64_t ppm) {
+    return offset_price(ledger.get_mark(market), side == Side::buy ? ppm : -ppm);
+  };
+  const Price entry_price = offset_mark(draw_element({0, 20'000}));
+  const Price exit_price = offset_mark(draw_element({-20'000, -49'990, -99'000}));
+  const ExitOrder exit{TriggerKind::take_profit, offset_mark(draw_element({-30'000, 5'000})), {++last_id_}, exit_price};
+  const ClientOrderId entry_id{++last_id_};
+  block.requests.push_back(make_request(
+      account, {PlaceBracketOrder{market, side, {}, offset_mark(-60'000), {100'000}, entry_id, 0, {exit}}}));
+  block.requests.push_back(
+      make_request(partner, make_order_series({market, get_opposite_side(side), entry_price, kMaxSeriesQuantity})));
+  RequestBody request = make_request(account, {});
+  for (Quantity quantity = kMaxSeriesQuantity; quantity >= kMinSeriesQuantity; quantity.value /= 2)
+    request.actions.emplace_back(ReplaceOrder{entry_id, entry_price, quantity});
+  if (account == kTradeKeyOwner) request.owner = std::exchange(request.signer, make_key(kTradeKeyNumber));
+  block.requests.push_back(request);
+  block.requests.push_back(make_request(partner, make_order_series({market, side, exit_price, kMaxSeriesQuantity})));
+}
+
 TestBlock CollusionFlow::generate_block(const EventLedger& ledger) {
   move_prices(ledger);
   TestBlock block = is_gap_unconfirmed() ? start_block(250) : start_block();
@@ -291,6 +319,7 @@ void CollusionFlow::add_group_step(const EventLedger& ledger, TestBlock& block) 
     block.requests.push_back(
         make_request(member, {SetLeverageLimit{draw_market(), draw_element<Leverage>({0, 0, 1, 5, 100})}}));
   if (conditions_.has_hedges && draw_flag(0.8)) return add_hedge(ledger, member, partner, block);
+  if (conditions_.has_replaces && draw_flag(0.25)) return add_replaced_entry(ledger, member, partner, block);
   if (conditions_.has_trigger_orders && draw_flag(0.4)) return add_group_triggers(ledger, member, partner, block);
   PlaceOrder order{draw_market(), draw_element({Side::buy, Side::sell})};
   const SignedQuantity position = ledger.get_position({member}, order.market);

@@ -30,6 +30,8 @@ struct MarketConditions {
   // The first member is the parent of the others. The account whose trade key the group holds has a subaccount too.
   bool has_subaccounts = false;
   bool has_leverage_limits = false;  // The group sets and removes them between its trades.
+  bool has_replaces = false;         // The group, or its stolen trade key, enlarges small entries that have exits.
+  bool has_cheap_market = false;     // A tick is 0.5% of the last market's initial price.
 
   [[nodiscard]] bool has_constant_prices() const {
     return !has_price_drift && !has_price_gaps && !has_oracle_outages && !has_single_gap();
@@ -81,6 +83,7 @@ class CollusionFlow : public SeededRandom {
   void add_hedge(const EventLedger& ledger, std::uint32_t maker, std::uint32_t taker, TestBlock& block);
   void add_group_step(const EventLedger& ledger, TestBlock& block);
   void add_group_triggers(const EventLedger& ledger, std::uint32_t member, std::uint32_t partner, TestBlock& block);
+  void add_replaced_entry(const EventLedger& ledger, std::uint32_t member, std::uint32_t partner, TestBlock& block);
   void add_outside_stop_loss(const EventLedger& ledger, TestBlock& block);
   void add_outside_quotes(TestBlock& block);
   void move_prices(const EventLedger& ledger);

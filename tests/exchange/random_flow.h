@@ -20,6 +20,11 @@ class RandomFlow : public SeededRandom {
   // Heights and times increase from call to call, so a block can follow any earlier one.
   [[nodiscard]] TestBlock generate_block(OrderId last_order_id);
 
+ protected:
+  // A flow with trigger orders signs many requests of every account with it.
+  [[nodiscard]] PublicKey get_common_trade_key() const { return make_key(key_count_); }
+  void advance_time(UnixTimeMs duration_ms) { time_ms_ += duration_ms; }
+
  private:
   void draw_config();
   [[nodiscard]] PublicKey draw_owner_key() { return make_key(draw_integer(0, key_count_ - 1)); }

@@ -4,6 +4,7 @@
 
 #include <boost/describe/enum_to_string.hpp>
 
+#include "combined_flow.h"
 #include "exchange_api/subaccounts.h"
 #include "focused_flow.h"
 #include "governed_flow.h"
@@ -259,6 +260,26 @@ TEST(ReferenceModelTest, AgreesOnSubaccountsAndLeverageLimits) {
     }
   }
   EXPECT_GT(subaccount_withdrawal_count, 0);
+}
+
+TEST(ReferenceModelTest, AgreesOnAllRulesTogetherUnderVersions5And6) {
+  for (std::uint64_t seed = 1; seed <= get_seed_count() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    DifferentialRun{seed, UpgradedFlow<CombinedFlow>{seed}}.run_blocks();
+  }
+}
+
+TEST(ReferenceModelTest, AgreesOnEachFocusUnderVersions5And6) {
+  constexpr std::array kFocuses{FlowFocus::bulk_cancels, FlowFocus::work_limits, FlowFocus::sessions,
+                                FlowFocus::closes};
+  for (std::uint64_t seed = 1; seed <= get_seed_count() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    if (seed % 5 == kFocuses.size()) {
+      DifferentialRun{seed, UpgradedFlow<GovernedFlow>{seed}}.run_blocks();
+    } else {
+      DifferentialRun{seed, UpgradedFlow<FocusedFlow>{seed, kFocuses[seed % 5]}}.run_blocks();
+    }
+  }
 }
 
 TEST(ReferenceModelTest, AgreesOnExtremeValues) {

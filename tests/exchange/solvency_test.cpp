@@ -289,6 +289,18 @@ TEST(SolvencyTest, HoldsWithLeverageLimitsUnderAllConditions) {
                      .has_leverage_limits = true});
 }
 
+TEST(SolvencyTest, HoldsWithEveryActionInStaleAndCheapMarkets) {
+  search_for_profit({.has_price_drift = true,
+                     .has_price_gaps = true,
+                     .has_oracle_outages = true,
+                     .has_outside_trades = true,
+                     .has_trigger_orders = true,
+                     .has_subaccounts = true,
+                     .has_leverage_limits = true,
+                     .has_replaces = true,
+                     .has_cheap_market = true});
+}
+
 TEST(SolvencyTest, HoldsAcrossOracleOutages) { search_for_profit({.has_oracle_outages = true}); }
 
 TEST(SolvencyTest, HoldsUnderAllConditionsTogether) { search_for_profit({true, true, true, true}); }
