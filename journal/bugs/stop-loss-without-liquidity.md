@@ -1,0 +1,28 @@
+# A stop-loss that met no liquidity was gone
+
+Status: current.
+
+## Problem
+
+The manual admitted it. The stop-loss fired into an empty book, and the position stayed open without one.
+
+## Cause
+
+Only a remainder that the loss budget blocked was armed again.
+
+## Fix
+
+In rules version 6, any reduce-only trigger order of which nothing rests is armed again for its remainder, one tick beyond the mark price. The action that this costs may use the overdraft.
+
+| Option | Verdict |
+|---|---|
+| Arm it at its old price | It fires in every block, and uses up the allowance in seconds |
+| Fire only when the book has a crossing order | Orders that cannot fire stay at the head of the queue, so each block's work has no bound |
+| Let the remainder rest | The price moves away from it, which is when it is needed |
+| One tick further | Chosen. Each further loss causes a retry, and a constant price none |
+
+## Tests and cost
+
+`TriggerOrderTest.StopLossWithoutLiquidityStaysArmedForWhatItDidNotClose` and `StopLossIsArmedAgainWithoutAllowanceButNotOnceItRests`.
+
+Each retry takes one action. If the price stays constant or recovers, the position stays open, with its stop-loss armed.
