@@ -108,6 +108,53 @@ TEST(EpochFaultTest, APowerLossAtAnyWriteOfTheBoundaryLosesNothing) {
   }
 }
 
+// Terms time out while the descendants' votes are lost. With `is_isolated`, a needed validator has seen none of them.
+TEST(EpochFaultTest, OrdersCommitSoonAfterAnOutageOfAnyLengthAtTheBoundary) {
+  for (const CommitRule rule : {CommitRule::three_chain, CommitRule::two_chain}) {
+    for (const bool is_isolated : {false, true}) {
+      SCOPED_TRACE(is_isolated);
+      RunningCluster run{{.commit_rule = rule, .max_round_trip = 200ms}, 1, 1s};
+      Operators operators{run.cluster};
+      bool has_descendant = false;
+      run.cluster.get_network().set_filter([&](HostIndex, HostIndex, const PeerMessage& message) {
+        const VoteData* const vote = find_vote_data(message);
+        const bool is_descendant = vote != nullptr && vote->height > vote->find_closing_height().value_or(vote->height);
+        has_descendant |= is_descendant;
+        return !is_descendant;
+      });
+      Operators::submit_change(run.cluster.get_host(0), sign_rename(operators, "north"));
+      ASSERT_TRUE(run.simulator.run_until([&] { return has_descendant; }, 20s, 1ms));
+      run.cluster.set_isolated(3, is_isolated);
+      const ConsensusStatus& status = run.cluster.get_host(0).get_view().consensus;
+      ASSERT_TRUE(run.simulator.run_until([&] { return status.current_height > Height{600}; }, 1h, 1s));
+      run.cluster.get_network().set_filter(nullptr);
+      expect_epoch(run, 1, 1min);
+      run.cluster.set_isolated(3, false);
+      if (is_isolated) run.cluster.get_host(2).crash_process();
+      run.cluster.expect_new_commit({&run.cluster.get_host(0), &run.cluster.get_host(1)});
+      run.expect_recovery();
+    }
+  }
+}
+
+TEST(EpochFaultTest, EveryLieIsToleratedInALaterEpoch) {
+  for (std::size_t behavior = 0; behavior < liar::kBehaviorCount; ++behavior) {
+    SCOPED_TRACE(behavior);
+    RunningCluster run{
+        {.commit_rule = behavior % 2 == 0 ? CommitRule::three_chain : CommitRule::two_chain, .max_round_trip = 50ms},
+        1,
+        100ms,
+        {1}};
+    Operators operators{run.cluster};
+    operators.start_next_epoch();
+    run.adversary.set_strategy({static_cast<liar::Behavior>(behavior)});
+    run.simulator.run_for(3s);
+    run.cluster.get_host(0).lose_power();
+    run.simulator.run_for(1s);
+    run.expect_recovery();
+  }
+}
+
 TEST(EpochFaultTest, AnAbsentSuccessorCountsAsOneFault) {
   RunningCluster run{{.validator_count = 7}, 1, 100ms, {6}};
   run.adversary.set_strategy({liar::Behavior::equivocating_votes, liar::Behavior::selective_votes});

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "consensus/certificates.h"
 #include "sim/operators.h"
 #include "sim/random_run.h"
 #include "sim/running_cluster.h"
@@ -121,6 +122,84 @@ TEST_F(BoundaryRuleTest, RefusesToActivateARulesVersionThatItLacks) {
   const EpochEnd activation{operators.sign_operation(ActivateRules{kRulesVersion + 1, 3})};
   EXPECT_FALSE(find_vote(propose_closing_block({parent_qc}, activation)));
   extend_chain(open_term({5}, parent_qc));
+}
+
+// The subject is in epoch 1, at its first height, 25.
+class SkipRuleTest : public BoundaryRuleTest {
+ protected:
+  [[nodiscard]] const Chain& get_chain() { return get_cluster().get_epochs().get_latest_chain(); }
+  [[nodiscard]] Term get_current_term() {
+    return get_chain().get_term(get_subject().get_view().consensus.current_height);
+  }
+  [[nodiscard]] PeerIndex get_validator(std::size_t peer_index) {
+    return static_cast<PeerIndex>(peer_index + (peer_index >= get_subject().get_validator() ? 1 : 0));
+  }
+
+  SkipRequest sign_request(std::size_t peer_index, Term term) {
+    return {term,
+            get_peer(peer_index).get_signer().sign_message(consensus::hash_skip_request(get_chain(), term).bytes)};
+  }
+
+  // Returns certificates that open the first term after `term` which `is_subject_leader` describes.
+  Certificates skip_to_term(Term term, bool is_subject_leader) {
+    for (const Term end_term = term + 100; term < end_term; term = term + 1) {
+      Certificates certificates = opening;
+      certificates.highest_tc.emplace();
+      for (std::size_t index = 0; index < 3; ++index) {
+        certificates.highest_tc->signatures.push_back(
+            {get_validator(index), Height{term.value}, sign_request(index, term).signature});
+      }
+      if ((make_block(certificates).proposer == get_subject().get_validator()) == is_subject_leader)
+        return certificates;
+    }
+    throw std::logic_error{"no skip certificate opens a term with the expected leader"};
+  }
+
+  template <typename Message>
+  std::size_t take_message_count() {
+    return std::ranges::count_if(get_peer(0).take_messages(), [](const PeerMessage& message) {
+      return find_message<ConsensusPeerMessage, Message>(message) != nullptr;
+    });
+  }
+
+  const Certificates opening = end_epoch(extend_chain({extend_chain({extend_chain({parent_qc}, valid_end)})}));
+};
+
+TEST_F(SkipRuleTest, SkipsOnlyAsFarAsAnHonestValidatorRequests) {
+  send_message(0, sign_request(0, {UINT64_MAX}));
+  send_message(1, SkipRequest{{1'000}, sign_request(0, {1'000}).signature});
+  EXPECT_EQ(take_message_count<SkipRequest>(), 0U);
+  send_message(1, sign_request(1, {100}));
+  EXPECT_EQ(take_message_count<SkipRequest>(), 1U);
+  EXPECT_EQ(get_current_term(), Term{101});
+}
+
+TEST_F(SkipRuleTest, VotesForNoProposalWithASkipCertificate) {
+  const Certificates skipping = skip_to_term({100}, false);
+  const Certificates ordinary = open_term(consensus::get_ended_term(get_chain(), skipping) + 1, opening.highest_qc);
+  send_message(0, ordinary);
+  EXPECT_FALSE(find_vote(propose_block(skipping)));
+  EXPECT_TRUE(find_vote(propose_block(ordinary)));
+}
+
+TEST_F(SkipRuleTest, SignsInTheOpenedTermOnlyATimeoutAfterAQuorumHasStoredTheCertificate) {
+  const Certificates skipping = skip_to_term({100}, true);
+  for (std::size_t index = 0; index < 2; ++index) std::ignore = get_peer(index).take_messages();
+  get_subject().stall_component(boost::mp11::mp_find<Envelope, StorageInput>::value,
+                                get_cluster().get_simulator().get_time() + 100ms);
+  send_message(0, skipping);
+  EXPECT_EQ(take_message_count<Suspicion>(), 0U);
+  get_cluster().get_simulator().run_for(200ms);
+  EXPECT_EQ(take_message_count<Suspicion>(), 1U);
+  get_cluster().get_simulator().run_for(3s);
+  const auto is_signed = [](const PeerMessage& message) {
+    return find_message<ConsensusPeerMessage, Timeout>(message) != nullptr ||
+           find_message<ConsensusPeerMessage, Proposal>(message) != nullptr;
+  };
+  EXPECT_TRUE(std::ranges::none_of(get_peer(1).take_messages(), is_signed));
+  for (std::size_t index = 0; index < 2; ++index)
+    send_message(index, Suspicion{get_subject().get_view().consensus.current_height, true});
+  EXPECT_EQ(take_message_count<Timeout>(), 1U);
 }
 
 TEST(EpochTest, ABoundaryDelaysCommitsByLessThan100Ms) {

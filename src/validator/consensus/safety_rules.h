@@ -75,8 +75,14 @@ class SafetyRules {
   [[nodiscard]] bool is_starting() const { return is_recovering_ && (recovery_end_term_ == Term{} || !is_member()); }
   // Whether the terms in which the start-up rule abstains have passed.
   [[nodiscard]] bool has_resumed_voting() const { return !is_recovering_ && get_current_term() >= recovery_end_term_; }
-  // Whether a timeout or the start-up rule forbids votes and proposals in the current term.
-  [[nodiscard]] bool is_abstaining() const { return get_current_term() < record_.first_signing_term; }
+  // Whether a skip certificate has opened the current term. A timeout then needs the suspicions of a quorum.
+  [[nodiscard]] bool is_term_opened_by_skip() const { return has_skip_certificate(chain_, record_.certificates); }
+  // Whether a timeout, the start-up rule or a skip certificate forbids votes and proposals in the current term.
+  [[nodiscard]] bool is_abstaining() const {
+    return get_current_term() < record_.first_signing_term || is_term_opened_by_skip();
+  }
+  // The term to skip to, such that the next one is the last that earlier signatures make this validator abstain in.
+  [[nodiscard]] std::optional<Term> find_skip_term() const;
 
   // A proposal needs no fsync of its own, because a durable record has reserved its whole term. A restart forfeits the
   // reservation. Votes and timeouts reserve the next term, so a leader rarely has to call this.
@@ -107,8 +113,9 @@ class SafetyRules {
 
   // Abstains for the rest of the current term. Requires !is_recovering().
   [[nodiscard]] Timeout sign_timeout();
-  // Safety does not depend on it, so it needs no durable record.
+  // Safety depends on neither of these, so they need no durable record.
   [[nodiscard]] HandOver sign_hand_over(Term term, PeerIndex successor) const;
+  [[nodiscard]] SkipRequest sign_skip_request(Term term) const;
 
  private:
   [[nodiscard]] Proposal sign_block(BlockContent content, Height height, const VoteData& parent);
