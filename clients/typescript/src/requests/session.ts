@@ -24,6 +24,12 @@ export interface Clock {
   blockTimeMs: number;
 }
 
+/** A lifetime starts at the local clock, so a slow one makes a request expire at once. */
+function describeExpiry({ localTimeMs, blockTimeMs }: Clock): string {
+  const lagMs = blockTimeMs - localTimeMs;
+  return lagMs > 0 ? `it expired; the local clock is ${lagMs} ms behind the chain's` : "it expired";
+}
+
 export interface SessionOptions {
   signBody(fields: Pick<RequestBody, "nonce" | "expiryMs" | "actions">): EncodedRequest;
   /** The chain also keeps a session's record for this long after its last execution. */
@@ -128,7 +134,7 @@ export class Session {
     const { payload, number } = submission;
     if (number !== 0 && number <= this.provenNumber) return (submission.current = undefined);
     let version = submission.abandonReason ? undefined : this.renewVersion(submission, payload.actions, clock);
-    if (!version) submission.abandonReason ??= "it expired";
+    if (!version) submission.abandonReason ??= describeExpiry(clock);
     if (submission.hasPendingCancels(clock.blockTimeMs)) {
       version ??= this.renewVersion(submission, submission.cancels, clock);
       this.pendingCancels.addRequest(submission);

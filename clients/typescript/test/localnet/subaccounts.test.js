@@ -59,11 +59,11 @@ test("a subaccount's client accepts no state below its parent's verified height"
   assert.ok((await parent.openSubaccount(1).fetchMarket(0)).height >= height);
 });
 
-test("a query names a slow local clock", async (context) => {
+test("a query and an expired order name a slow local clock", async (context) => {
+  const client = await openFundedClient(context, { queryTimeoutMs: 5000 });
   const readTimeMs = Date.now;
   context.mock.method(Date, "now", () => readTimeMs() - 600_000);
-  await assert.rejects(
-    openClient(context, { queryTimeoutMs: 5000 }).fetchMarket(0),
-    /the local clock is \d+ ms behind/,
-  );
+  const order = client.getMarket(0).makeOrder("buy", "990", "1");
+  for (const answer of [() => client.fetchMarket(0), () => client.executeActions(order)])
+    await assert.rejects(answer, /the local clock is \d+ ms behind/);
 });
