@@ -118,7 +118,9 @@ void place_order(const OrderArguments& arguments) {
 }
 
 // Completes `order` as immediate-or-cancel within --max-slippage of the proven mark price, and fails unless it fills.
-void execute_market_order(load::Cluster& cluster, const OrderArguments& arguments, exchange::PlaceOrder order) {
+// It sets `filled_quantity` also if it fails.
+void execute_market_order(load::Cluster& cluster, const OrderArguments& arguments, exchange::PlaceOrder order,
+                          exchange::Quantity& filled_quantity) {
   const std::uint64_t slippage_ppm = parse_slippage(arguments);
   const client::VerifiedAnswer answer = query_or_fail(cluster, {}, exchange::MarketQuery{order.market}).value();
   const exchange::Price mark_price = std::get<exchange::MarketAnswer>(answer.answer).markets.at(0).mark_price;
@@ -127,11 +129,14 @@ void execute_market_order(load::Cluster& cluster, const OrderArguments& argument
       order.side == exchange::Side::buy ? std::min(mark_price + distance, exchange::kMaxPrice) : mark_price - distance;
   order.client_order_id = {arguments.client_order_id.value_or(draw_client_order_id())};
   order.time_in_force = exchange::TimeInForce::immediate_or_cancel;
-  for (const exchange::Event& event : submit_for_account(cluster, arguments, attach_exits(cluster, arguments, order))) {
+  const std::vector<exchange::Event> events =
+      submit_for_account(cluster, arguments, attach_exits(cluster, arguments, order));
+  filled_quantity = order.quantity;
+  for (const exchange::Event& event : events) {
     const auto* remainder = std::get_if<exchange::RemainderCancelled>(&event);
     if (remainder == nullptr) continue;
     const ExchangeFormat format{cluster};
-    const exchange::Quantity filled_quantity = order.quantity - remainder->cancelled_quantity.value;
+    filled_quantity = order.quantity - remainder->cancelled_quantity.value;
     fail_command(filled_quantity.value == 0 ? ExitCode::request_rejected : ExitCode::partial_fill,
                  make_error("the order to {} filled {}: {}",
                             format.format_order(order.market, order.side, order.quantity, order.price),
@@ -158,13 +163,56 @@ std::optional<exchange::AccountInfo> query_account(const load::Cluster& cluster,
   return std::get<exchange::AccountAnswer>(query_or_fail(cluster, {}, query).value().answer).account;
 }
 
-// Transfers the subaccount's withdrawable amount to its parent, unless it has a position.
-void return_isolated_margin(load::Cluster& cluster, const OrderArguments& arguments) {
+void transfer_to_parent(load::Cluster& cluster, const OrderArguments& arguments, exchange::Amount amount) {
+  if (amount > 0) {
+    submit_for_account(cluster, arguments,
+                       exchange::TransferToExistingAccount{read_parent_key(arguments.account), amount});
+  }
+}
+
+// An order for a subaccount that already had a position.
+struct AddedMargin {
+  exchange::PlaceOrder order;
+  exchange::Amount margin = 0;
+};
+
+// Returns all if no position remains. One that `addition` has newly opened or reversed keeps only its margin.
+void return_isolated_margin(load::Cluster& cluster, const OrderArguments& arguments,
+                            const std::optional<AddedMargin>& addition, exchange::Quantity filled_quantity) {
   const auto account = query_account(cluster, arguments);
-  if (!account || !account->positions.empty() || account->withdrawable_amount == 0) return;
-  submit_for_account(
-      cluster, arguments,
-      exchange::TransferToExistingAccount{read_parent_key(arguments.account), account->withdrawable_amount});
+  if (!account) return;
+  if (account->positions.empty()) return transfer_to_parent(cluster, arguments, account->withdrawable_amount);
+  if (!addition) return;
+  const auto position = std::ranges::find(account->positions, addition->order.market, &exchange::PositionInfo::market);
+  if (position == account->positions.end()) return;
+  const exchange::SignedQuantity lots = addition->order.side == exchange::Side::buy ? position->size : -position->size;
+  if (lots > 0 && std::cmp_less_equal(lots, filled_quantity.value))
+    transfer_to_parent(cluster, arguments, std::min(account->equity - addition->margin, account->withdrawable_amount));
+}
+
+// Calls execute_order(filled_quantity), which can set `addition`, and then returns the margin. The exit code tells the
+// order's outcome, because that of a failed transfer would say that nothing has executed.
+void execute_isolated_order(load::Cluster& cluster, const OrderArguments& arguments,
+                            const std::function<void(exchange::Quantity&)>& execute_order,
+                            const std::optional<AddedMargin>& addition = {}) {
+  exchange::Quantity filled_quantity;
+  std::exception_ptr order_failure;
+  try {
+    execute_order(filled_quantity);
+  } catch (const CLI::RuntimeError&) {
+    order_failure = std::current_exception();
+  }
+  try {
+    return_isolated_margin(cluster, arguments, addition, filled_quantity);
+  } catch (const CLI::RuntimeError&) {
+    constexpr std::string_view kRemedy =
+        "margin may remain in the isolated subaccount, which `close --isolated` returns";
+    if (filled_quantity.value != 0)
+      fail_command(ExitCode::partial_fill, make_error("the order executed, but {}", kRemedy));
+    print_diagnostic(kRemedy);
+    if (!order_failure) throw;
+  }
+  if (order_failure) std::rethrow_exception(order_failure);
 }
 
 void open_isolated_position(load::Cluster& cluster, const OrderArguments& parent_arguments,
@@ -173,12 +221,15 @@ void open_isolated_position(load::Cluster& cluster, const OrderArguments& parent
   std::ignore = parse_slippage(arguments);  // An invalid option must precede the transfer.
   std::ignore = attach_exits(cluster, arguments, order);
   submit_for_account(cluster, parent_arguments, exchange::Transfer{read_account_key(arguments.account), margin});
-  try {
-    execute_market_order(cluster, arguments, order);
-  } catch (const CLI::RuntimeError&) {
-    return_isolated_margin(cluster, arguments);
-    throw;
-  }
+  std::optional<AddedMargin> addition;
+  const auto execute_order = [&](exchange::Quantity& filled_quantity) {
+    // A stop-loss, a liquidation or an interrupted command can have left margin, which must not be at risk.
+    const auto account = query_account(cluster, arguments);
+    if (account && account->positions.empty()) transfer_to_parent(cluster, arguments, account->equity - margin);
+    if (account && !account->positions.empty()) addition = {order, margin};
+    execute_market_order(cluster, arguments, order, filled_quantity);
+  };
+  execute_isolated_order(cluster, arguments, execute_order, addition);
 }
 
 void place_market_order(const OrderArguments& arguments) {
@@ -188,7 +239,8 @@ void place_market_order(const OrderArguments& arguments) {
                                    .side = parse_option<exchange::Side>("--side", arguments.side),
                                    .quantity = parse_quantity(cluster.get_config().markets[market.value], arguments),
                                    .is_reduce_only = arguments.is_reduce_only};
-  if (!arguments.isolated_margin) return execute_market_order(cluster, arguments, order);
+  if (exchange::Quantity filled_quantity; !arguments.isolated_margin)
+    return execute_market_order(cluster, arguments, order, filled_quantity);
   open_isolated_position(cluster, arguments, order,
                          parse_amount(cluster, "--isolated-margin", *arguments.isolated_margin));
 }
@@ -240,7 +292,8 @@ void fail_on_isolated_position(const load::Cluster& cluster, const OrderArgument
     fail_command(ExitCode::failure, make_error("the only position in market {} is isolated; add --isolated", market));
 }
 
-void close_market_position(load::Cluster& cluster, const OrderArguments& arguments, exchange::MarketId market) {
+void close_market_position(load::Cluster& cluster, const OrderArguments& arguments, exchange::MarketId market,
+                           exchange::Quantity& filled_quantity) {
   const auto [size, height] = query_position(cluster, arguments, market);
   if (size == 0) {
     fail_on_isolated_position(cluster, arguments, market);
@@ -251,16 +304,23 @@ void close_market_position(load::Cluster& cluster, const OrderArguments& argumen
                        {.market = market,
                         .side = size > 0 ? exchange::Side::sell : exchange::Side::buy,
                         .quantity = std::min(quantity, exchange::kMaxOrderQuantity),
-                        .is_reduce_only = true});
+                        .is_reduce_only = true},
+                       filled_quantity);
 }
 
 void close_position(const OrderArguments& arguments) {
   load::Cluster cluster = read_running_cluster(arguments.cluster);
   const exchange::MarketId market = unwrap_option("--market", cluster.find_market(arguments.market));
-  if (!arguments.is_isolated) return close_market_position(cluster, arguments, market);
+  if (exchange::Quantity filled_quantity; !arguments.is_isolated)
+    return close_market_position(cluster, arguments, market, filled_quantity);
   const OrderArguments isolated_arguments = select_isolated_subaccount(arguments, market);
-  close_market_position(cluster, isolated_arguments, market);
-  return_isolated_margin(cluster, isolated_arguments);
+  if (!query_account(cluster, isolated_arguments)) {
+    std::ignore = query_position(cluster, arguments, market);  // It fails if the parent has no account either.
+    return print_diagnostic(fmt::format("the account has no isolated position in market {}", market));
+  }
+  execute_isolated_order(cluster, isolated_arguments, [&](exchange::Quantity& filled_quantity) {
+    close_market_position(cluster, isolated_arguments, market, filled_quantity);
+  });
 }
 
 // One action cancels a limited number of orders, so it is repeated while that number falls.

@@ -6,8 +6,9 @@ import { areBytesEqual, bytesToHex, hexToBytes } from "./encoding/bytes.js";
 import type { Action, Event, ExitOrder, Fill, PlaceOrder, Side, WithdrawalRecorded } from "./encoding/records.js";
 import { ClientClosedError, describeValue, InvalidInputError } from "./errors.js";
 import { getMagnitude } from "./integers.js";
+import { IsolatedSubaccount, type MarginAccount } from "./isolated-margin.js";
 import { attachExits, Market } from "./market.js";
-import { checkResult, type MarketOrderResult, type SlippageOptions, summarizeMarketOrder } from "./market-orders.js";
+import { type MarketOrderResult, type SlippageOptions, summarizeMarketOrder } from "./market-orders.js";
 import { addAbortListener } from "./network/abort.js";
 import { Endpoints } from "./network/endpoints.js";
 import { type Block, fetchAccountKey, fetchBlock } from "./queries/blocks.js";
@@ -75,6 +76,7 @@ export class Client {
   readonly owner: Uint8Array | undefined;
   private readonly controller = new AbortController();
   private readonly endpoints: Endpoints;
+  private readonly lastIsolatedCalls = new Map<number, Promise<unknown>>();
   private marketList: { epoch?: Epoch; markets: readonly Market[] } = { markets: [] };
   private readonly submitter: Submitter | undefined;
 
@@ -195,37 +197,31 @@ export class Client {
   }
 
   /**
-   * Transfers `margin` to the market's isolated subaccount, and calls `executeMarketOrder` for that. If that fails and
-   * the subaccount has no position, the margin returns.
+   * Transfers `margin` to the market's isolated subaccount, and calls `executeMarketOrder` for that. A new position
+   * holds only `margin`. If no position remains, the margin returns.
    */
   async openIsolatedPosition(
     selector: MarketSelector,
     side: Side,
     quantity: string,
-    { margin, exits = [], ...options }: SlippageOptions & { margin: string; exits?: ExitOrder[] },
+    { margin, ...options }: SlippageOptions & { margin: string; exits?: ExitOrder[] },
   ): Promise<MarketOrderResult> {
+    // Invalid input must fail before the transfer.
+    const { exits = [], ...slippage } = options;
     checkExits(exits);
+    const order = this.getMarket(selector).makeMarketOrder(side, 1, quantity, slippage);
+    if (exits.length > 0) attachExits(order, ...exits);
     const amount = this.collateral.parseDecimal(margin);
-    return this.runIsolated(selector, async (subaccount, { markPrice }) => {
-      const order = this.getMarket(selector).makeMarketOrder(side, markPrice, quantity, options);
-      // The chain does not order the requests of two accounts, so the order waits for this commit.
-      checkResult(await this.executeActions({ type: "transfer", recipient: checkOwner(subaccount.owner), amount }));
-      try {
-        return await subaccount.executeTakerOrder(order, exits);
-      } catch (error) {
-        await this.collectMargin(subaccount).catch(() => undefined); // `closeIsolatedPosition` repeats it.
-        throw error;
-      }
-    });
+    return this.runIsolated(selector, (isolated, subaccount) =>
+      isolated.openPosition(side, amount, () => subaccount.executeMarketOrder(selector, side, quantity, options)),
+    );
   }
 
   /** Calls `closePosition` for the market's isolated subaccount. If no position remains, its margin returns. */
   closeIsolatedPosition(selector: MarketSelector, options: SlippageOptions = {}): Promise<MarketOrderResult | null> {
-    return this.runIsolated(selector, async (subaccount) => {
-      const result = await subaccount.closePosition(selector, options);
-      await this.collectMargin(subaccount);
-      return result;
-    });
+    return this.runIsolated(selector, (isolated, subaccount) =>
+      isolated.closePosition(() => subaccount.closePosition(selector, options)),
+    );
   }
 
   async fetchAccount(owner = this.owner): Promise<Account | null> {
@@ -373,18 +369,37 @@ export class Client {
     );
   }
 
+  /** One market's calls run in turn, so that none moves another's margin. */
   private async runIsolated<T>(
     selector: MarketSelector,
-    run: (subaccount: Client, market: MarketState) => Promise<T>,
+    run: (isolated: IsolatedSubaccount, subaccount: Client) => Promise<T>,
   ): Promise<T> {
     if (!this.options.key || !areBytesEqual(this.options.key.publicKey, checkOwner(this.owner)))
       throw new InvalidInputError("isolated margin needs the owner key of the parent, not a trade key or a subaccount");
-    const subaccount = this.openSubaccount(FIRST_ISOLATED_SUBACCOUNT + this.getMarket(selector).index);
-    try {
-      return await run(subaccount, await subaccount.fetchMarketByIndex(this.getMarket(selector).index));
-    } finally {
-      subaccount.close();
-    }
+    const market = this.getMarket(selector).index;
+    const runCall = async () => {
+      const subaccount = this.openSubaccount(FIRST_ISOLATED_SUBACCOUNT + market);
+      try {
+        return await run(
+          new IsolatedSubaccount(this.getMarginAccount(), subaccount.getMarginAccount(), market),
+          subaccount,
+        );
+      } finally {
+        subaccount.close();
+      }
+    };
+    const call = (this.lastIsolatedCalls.get(market) ?? Promise.resolve()).then(runCall, runCall);
+    this.lastIsolatedCalls.set(market, call);
+    return call;
+  }
+
+  private getMarginAccount(): MarginAccount {
+    const key = checkOwner(this.owner);
+    return {
+      key,
+      executeActions: (action) => this.executeActions(action),
+      fetchAccount: () => this.fetchAccountProof(key, true),
+    };
   }
 
   /** A close that finds no position must not succeed while the caller may have meant the isolated one. */
@@ -392,14 +407,6 @@ export class Client {
     const index = FIRST_ISOLATED_SUBACCOUNT + market.index;
     if (subaccounts.includes(index) && (await this.fetchAccount(deriveSubaccountKey(owner, index)))?.positions.length)
       throw new InvalidInputError(`the only position in ${market.symbol} is isolated; use closeIsolatedPosition`);
-  }
-
-  /** Takes the withdrawable amount of `subaccount`, unless that has a position. */
-  private async collectMargin(subaccount: Client): Promise<void> {
-    const account = await subaccount.fetchAccountProof(checkOwner(subaccount.owner), true);
-    if (!account || account.positions.length > 0 || account.withdrawableAmount === 0n) return;
-    const transfer = { recipient: checkOwner(this.owner), amount: account.withdrawableAmount };
-    checkResult(await subaccount.executeActions({ type: "transfer_to_existing_account", ...transfer }));
   }
 
   private fetchMarketByIndex(market: number): Promise<MarketState> {

@@ -17,6 +17,7 @@ export {
   ProtocolError,
   UnavailableError,
 } from "./errors.js";
+export { MarginTransferError } from "./isolated-margin.js";
 export { attachExits, type ExitOptions, type Market, type OrderOptions, type TriggerOptions } from "./market.js";
 export {
   ActionRejectedError,

@@ -94,6 +94,7 @@ from furrow.events import (
 )
 from furrow.frames import BookLevel, Candle
 from furrow.genesis import Genesis, MarketConfig, load_genesis
+from furrow.isolated_margin import MarginTransferError
 from furrow.keys import Key, generate_key, load_key
 from furrow.market_data import Candles, FundingPayment, LedgerEntry, OrderRecord, Ticker, Tickers, TriggerRecord
 from furrow.market_orders import MarketOrderResult
@@ -135,6 +136,7 @@ __all__ = [
     "Ticker",
     "Tickers",
     "MarketOrderResult",
+    "MarginTransferError",
     "Accepted",
     "Account",
     "AccountLiquidated",

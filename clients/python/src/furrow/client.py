@@ -85,6 +85,7 @@ class Client:
         self.key = key
         self.settings = settings or Settings()
         self.collateral = Scale("amount", self.genesis.exchange.collateral_decimals, MAX_AMOUNT)
+        self._isolated_subaccounts: dict[tuple[bytes, int], IsolatedSubaccount] = {}  # By parent and market.
         self._markets: tuple[int, dict[str | int, Market]] = -1, {}  # Of one epoch, by symbol and by index.
         self._verifier = ProofVerifier(self.genesis, self.settings.verify_proofs, self.settings.trusted_epoch_id)
         self._transport = Transport(parse_endpoints(endpoints), self.settings, self.genesis, self._verifier.history)
@@ -217,9 +218,7 @@ class Client:
         """Like `execute_market_order`, reduce-only and for the whole position. Returns None if there is none."""
         index, key = self._resolve_market_index(market), key or self._get_key()
         owner = key.owner or key.public_key
-        query = AccountQuery(owner, False)
-        account = await self._queries.fetch_state(query, lambda state: state.find_account(owner), is_latest=True)
-        if account is None:
+        if (account := await self._fetch_latest_account(owner)) is None:
             remedy = "a trade key is used as key.as_trade_key(owner)"
             remedy = "the parent's first transfer creates a subaccount" if is_subaccount_key(owner) else remedy
             raise InvalidInputError(f"key {owner.hex()} has no account; {remedy}")
@@ -246,18 +245,19 @@ class Client:
     ) -> MarketOrderResult:
         """Transfers `margin` to the market's isolated subaccount, and calls `execute_market_order` for that.
 
-        If that fails and the subaccount has no position, the margin returns.
+        A new position holds only `margin`. If no position remains, the margin returns.
         """
         index = self._resolve_market_index(market)
-        subaccount = IsolatedSubaccount(self, key or self._get_key(), index)
+        subaccount = self._get_isolated_subaccount(key or self._get_key(), index)
         # Invalid input must fail before the transfer.
         order = make_market_order(index, side, self.get_market(index).quantity.to_units(quantity), 1, max_slippage)
         if exits:
             attach_exits(order, *exits)
         return await subaccount.open_position(
+            side,
             self.collateral.to_units(margin),
-            lambda: self.execute_market_order(
-                index, side, quantity, max_slippage=max_slippage, exits=exits, key=subaccount.key
+            lambda subaccount_key: self.execute_market_order(
+                index, side, quantity, max_slippage=max_slippage, exits=exits, key=subaccount_key
             ),
         )
 
@@ -265,10 +265,16 @@ class Client:
         self, market: Market | str | int, *, max_slippage: Number = DEFAULT_MAX_SLIPPAGE, key: Key | None = None
     ) -> MarketOrderResult | None:
         """Calls `close_position` for the market's isolated subaccount. If no position remains, its margin returns."""
-        subaccount = IsolatedSubaccount(self, key or self._get_key(), self._resolve_market_index(market))
-        result = await self.close_position(market, max_slippage=max_slippage, key=subaccount.key)
-        await subaccount.return_margin()
-        return result
+        subaccount = self._get_isolated_subaccount(key or self._get_key(), self._resolve_market_index(market))
+        return await subaccount.close_position(max_slippage)
+
+    def _get_isolated_subaccount(self, parent: Key, market: int) -> IsolatedSubaccount:
+        subaccount = IsolatedSubaccount(self, parent, market, self._fetch_latest_account)
+        return self._isolated_subaccounts.setdefault((parent.public_key, market), subaccount)
+
+    async def _fetch_latest_account(self, owner: bytes) -> Account | None:
+        query = AccountQuery(owner, False)
+        return await self._queries.fetch_state(query, lambda state: state.find_account(owner), is_latest=True)
 
     async def fetch_status(self) -> ValidatorStatus:
         """Returns one endpoint's unverified description of itself."""

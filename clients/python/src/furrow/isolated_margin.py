@@ -3,18 +3,23 @@
 The chain does not order the requests of two accounts, so each step waits for the commit of the previous one.
 """
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING
 
-from furrow.actions import Transfer
+from furrow.actions import Side, Transfer
 from furrow.errors import FurrowError, InvalidInputError
 from furrow.keys import Key
 from furrow.market_orders import MarketOrderResult
 from furrow.query_results import Account
 from furrow.subaccounts import FIRST_ISOLATED_SUBACCOUNT, derive_subaccount_key
+from furrow.units import Number
 
 if TYPE_CHECKING:
     from furrow.client import Client
+
+# Returns the latest state of the account with this key.
+AccountFetcher = Callable[[bytes], Awaitable[Account | None]]
 
 
 async def check_no_isolated_position(client: "Client", parent: Account, market: int) -> None:
@@ -25,35 +30,94 @@ async def check_no_isolated_position(client: "Client", parent: Account, market: 
             raise InvalidInputError(f"the only position in market {market} is isolated; use close_isolated_position")
 
 
+class MarginTransferError(FurrowError):
+    """The order executed, with `result`, but its margin may not have returned to the parent."""
+
+    def __init__(self, result: MarketOrderResult, cause: FurrowError) -> None:
+        super().__init__(
+            f"the order executed at height {result.result.height}, but margin may remain in the isolated subaccount, "
+            f"which close_isolated_position returns: {cause}"
+        )
+        self.result = result
+
+
 class IsolatedSubaccount:
-    def __init__(self, client: "Client", parent: Key, market: int) -> None:
+    """One client has one for each subaccount, and runs its calls in turn, so that none moves another's margin."""
+
+    def __init__(self, client: "Client", parent: Key, market: int, fetch_account: AccountFetcher) -> None:
         if parent.owner not in (None, parent.public_key):
             raise InvalidInputError(
                 "isolated margin needs the owner key of the parent, not a trade key or a subaccount"
             )
         self._client = client
         self._parent = parent
+        self._market = market
+        self._fetch_account = fetch_account
+        self._lock = asyncio.Lock()
         self._account_key = derive_subaccount_key(parent.public_key, FIRST_ISOLATED_SUBACCOUNT + market)
-        self.key = parent.as_subaccount(FIRST_ISOLATED_SUBACCOUNT + market)
+        self._key = parent.as_subaccount(FIRST_ISOLATED_SUBACCOUNT + market)
 
     async def open_position(
-        self, margin: int, execute_order: Callable[[], Awaitable[MarketOrderResult]]
+        self, side: Side, margin: int, execute_order: Callable[[Key], Awaitable[MarketOrderResult]]
     ) -> MarketOrderResult:
-        (
-            await self._client.execute_actions(Transfer(self._account_key, margin), key=self._parent)
-        ).raise_for_rejection()
-        try:
-            return await execute_order()
-        except FurrowError as error:
+        async with self._lock:
+            transfer = Transfer(self._account_key, margin)
+            (await self._client.execute_actions(transfer, key=self._parent)).raise_for_rejection()
             try:
-                await self.return_margin()
-            except FurrowError as transfer_error:
-                error.add_note(f"close_isolated_position returns the margin, which may remain: {transfer_error}")
-            raise
+                # A stop-loss, a liquidation or an interrupted call can have left margin, which must not be at risk.
+                account = await self._fetch_account(self._account_key)
+                if account and not account.positions and account.equity > margin:
+                    await self._transfer_to_parent(account.equity - margin)
+                result = await execute_order(self._key)
+            except FurrowError as error:
+                await self._return_margin_after_failure(error)
+                raise
+            had_position = bool(account and account.positions)
+            filled_size = result.filled_quantity * (1 if side == "buy" else -1)
+            return await self._finish_order(result, filled_size if had_position else 0, margin)
 
-    async def return_margin(self) -> None:
-        """Transfers the withdrawable amount to the parent, unless the subaccount has a position."""
-        account = await self._client.fetch_account(self._account_key)
-        if account and not account.positions and account.withdrawable_amount:
-            transfer = Transfer(self._parent.public_key, account.withdrawable_amount)
-            (await self._client.execute_actions(transfer, key=self.key)).raise_for_rejection()
+    async def close_position(self, max_slippage: Number) -> MarketOrderResult | None:
+        async with self._lock:
+            if not await self._fetch_account(self._account_key):
+                if not await self._fetch_account(self._parent.public_key):
+                    raise InvalidInputError(f"key {self._parent.public_key.hex()} has no account")
+                return None
+            try:
+                result = await self._client.close_position(self._market, max_slippage=max_slippage, key=self._key)
+            except FurrowError as error:  # A stop-loss can have closed the position since the query.
+                await self._return_margin_after_failure(error)
+                raise
+            if result is not None:
+                return await self._finish_order(result)
+            await self._return_margin()
+            return None
+
+    async def _finish_order(
+        self, result: MarketOrderResult, filled_size: int = 0, margin: int = 0
+    ) -> MarketOrderResult:
+        try:
+            await self._return_margin(filled_size, margin)
+        except FurrowError as error:  # It would say that nothing has executed.
+            raise MarginTransferError(result, error) from error
+        return result
+
+    async def _return_margin_after_failure(self, error: FurrowError) -> None:
+        try:
+            await self._return_margin()
+        except FurrowError as transfer_error:
+            error.add_note(f"close_isolated_position returns the margin, which may remain: {transfer_error}")
+
+    async def _return_margin(self, filled_size: int = 0, margin: int = 0) -> None:
+        """Returns all if no position remains. One that `filled_size` has newly opened or reversed keeps only `margin`."""
+        if not (account := await self._fetch_account(self._account_key)):
+            return
+        size = sum(position.size for position in account.positions if position.market == self._market)
+        if not account.positions:
+            await self._transfer_to_parent(account.withdrawable_amount)
+        elif 0 < size <= filled_size or filled_size <= size < 0:
+            await self._transfer_to_parent(min(account.equity - margin, account.withdrawable_amount))
+
+    async def _transfer_to_parent(self, amount: int) -> None:
+        if amount > 0:
+            transfer = Transfer(self._parent.public_key, amount)
+            (await self._client.execute_actions(transfer, key=self._key)).raise_for_rejection()

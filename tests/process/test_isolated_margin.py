@@ -1,0 +1,158 @@
+"""One set of scenarios of isolated margin, for all three clients."""
+
+import json
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from aiohttp import web
+
+import furrow
+from account_readers import CLIENT_NAMES, ByteProxy, build_typescript_library
+from localnet import TIMEOUT_S, make_command
+from python_client_support import decode_request, list_endpoints
+
+DOLLAR = 10**6
+LOTS = 10_000  # A quantity of 1.
+TYPESCRIPT_PROGRAM = """
+import { readFileSync } from "node:fs";
+const { library, genesisFile, keyFile, calls, ...options } = JSON.parse(process.argv[1]);
+const furrow = await import(library);
+const genesis = furrow.parseGenesis(readFileSync(genesisFile, "utf8"));
+const client = new furrow.Client({ ...options, genesis, key: await furrow.Key.parseFile(readFileSync(keyFile, "utf8")) });
+const startCall = (order) =>
+  order ? client.openIsolatedPosition(0, order[0], order[1], { margin: order[2] }) : client.closeIsolatedPosition(0);
+try {
+  await Promise.all(calls.map(startCall));
+} catch (error) {
+  console.log(error.name);
+}
+client.close();
+"""
+
+
+@pytest.fixture(scope="module")
+def typescript_library(tmp_path_factory):
+    return build_typescript_library(tmp_path_factory.mktemp("typescript"))
+
+
+@pytest.fixture(scope="module", autouse=True)
+def place_quotes(shared_localnet):
+    key = furrow.load_key(shared_localnet.create_funded_key("maker", "10000000"))
+    with furrow.BlockingClient(list_endpoints(shared_localnet), shared_localnet.genesis_file, key) as client:
+        quotes = (client.get_market(0).make_order(*order, "1000") for order in (("buy", "999"), ("sell", "1001")))
+        client.execute_actions(*quotes).raise_for_rejection()
+
+
+class Trader:
+    """A call is None for a close, or an order's side, quantity and margin."""
+
+    def __init__(self, client_name, localnet, key_file, library, observer):
+        self.client_name, self.localnet, self.key_file, self.library = client_name, localnet, key_file, library
+        self.observer, self.key = observer, furrow.load_key(key_file)
+        self.subaccount_key = self.key.as_subaccount(furrow.FIRST_ISOLATED_SUBACCOUNT)
+        self.endpoints, self.query_timeout_s = list_endpoints(localnet), 30
+
+    def run_calls(self, *calls):
+        """Starts all calls at once. Returns the name of an error, or an empty string."""
+        return getattr(self, f"_run_with_{self.client_name}")(calls)
+
+    def fetch_subaccount(self):
+        """Returns the size of its position and its equity in dollars."""
+        self.observer.execute_actions(furrow.CancelAll())  # The observer's next proof is above this height.
+        account = self.observer.fetch_account(self.subaccount_key.owner)
+        return sum(position.size for position in account.positions), account.equity / DOLLAR
+
+    def _run_with_python(self, calls):
+        settings = furrow.Settings(query_timeout_s=self.query_timeout_s)
+        with furrow.BlockingClient(self.endpoints, self.localnet.genesis_file, self.key, settings) as client:
+
+            def run_call(order):
+                if order is None:
+                    return client.close_isolated_position(0)
+                return client.open_isolated_position(0, order[0], order[1], margin=order[2])
+
+            try:
+                with ThreadPoolExecutor() as executor:
+                    list(executor.map(run_call, calls))
+            except furrow.FurrowError as error:
+                return type(error).__name__
+        return ""
+
+    def _run_with_typescript(self, calls):
+        options = {"library": self.library, "genesisFile": self.localnet.genesis_file, "keyFile": self.key_file}
+        options |= {"calls": calls, "endpoints": self.endpoints, "queryTimeoutMs": 1000 * self.query_timeout_s}
+        command = ["node", "--input-type=module", "--eval", TYPESCRIPT_PROGRAM, json.dumps(options, default=str)]
+        return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=TIMEOUT_S, check=True).stdout.strip()
+
+    def _run_with_command(self, calls):
+        (order,) = calls
+        arguments = ["close", "--isolated"]
+        if order:
+            arguments = ["market", "--side", order[0], "--quantity", order[1], "--isolated-margin", order[2]]
+        arguments += ["--market", 0, "--key", self.key_file, "--endpoints", ",".join(self.endpoints)]
+        command = make_command("order", *arguments, "--genesis", self.localnet.genesis_file)
+        exit_code = subprocess.run(command, timeout=TIMEOUT_S, check=False).returncode
+        return {0: "", 10: "MarginTransferError"}.get(exit_code, f"exit code {exit_code}")
+
+
+@pytest.fixture(params=CLIENT_NAMES)
+def trader(request, shared_localnet, key_file, typescript_library, client):
+    return Trader(request.param, shared_localnet, key_file, typescript_library, client)
+
+
+def test_order_that_ends_the_position_returns_the_margin(trader):
+    assert trader.run_calls(("buy", "1", "500")) == trader.run_calls(("sell", "1", "200")) == ""
+    assert trader.fetch_subaccount() == (0, 0)
+
+
+def test_new_position_holds_no_margin_of_one_that_another_order_ended(trader):
+    assert trader.run_calls(("buy", "1", "5000")) == ""
+    trader.observer.execute_actions(furrow.CancelAll())
+    trader.observer.close_position(0, key=trader.subaccount_key)
+    assert trader.run_calls(("buy", "1", "200")) == ""
+    assert trader.fetch_subaccount() == (LOTS, pytest.approx(200, abs=2))
+
+
+def test_reversal_holds_only_its_margin_and_other_orders_add_theirs(trader):
+    assert trader.run_calls(("buy", "2", "3000")) == trader.run_calls(("buy", "1", "100")) == ""
+    assert trader.run_calls(("sell", "2", "100")) == ""
+    assert trader.fetch_subaccount() == (LOTS, pytest.approx(3200, abs=10))
+    assert trader.run_calls(("sell", "2", "200")) == ""
+    assert trader.fetch_subaccount() == (-LOTS, pytest.approx(200, abs=2))
+
+
+def test_close_before_any_isolated_position_succeeds(trader):
+    assert trader.run_calls(None) == ""
+
+
+@pytest.mark.parametrize("trader", ["python", "typescript"], indirect=True)
+def test_concurrent_calls_keep_each_others_margin(trader):
+    assert trader.run_calls(*[("buy", "1", "200")] * 3) == ""
+    assert trader.fetch_subaccount() == (3 * LOTS, pytest.approx(600, abs=6))
+
+
+class QueryOutageProxy(ByteProxy):
+    """Proves no account once the client has sent an order."""
+
+    def __init__(self):
+        super().__init__(self.refuse_query)
+        self.has_order = False
+
+    async def refuse_query(self, request):
+        return web.Response(status=502) if self.has_order and "/accounts/" in request.path else None
+
+    async def forward_client_frame(self, frame, upstream, socket):
+        for request in getattr(frame, "requests", []):
+            self.has_order |= isinstance(decode_request(bytes(32), request).actions[0], furrow.PlaceOrder)
+        await super().forward_client_frame(frame, upstream, socket)
+
+
+def test_failed_transfer_after_a_fill_reports_that_the_order_executed(trader, start_proxy):
+    assert trader.run_calls(("buy", "1", "500")) == ""
+    trader.endpoints, trader.query_timeout_s = [start_proxy(QueryOutageProxy())], 4
+    assert trader.run_calls(None) == "MarginTransferError"
+    assert trader.fetch_subaccount() == (0, pytest.approx(500, abs=5))
+    trader.endpoints, trader.query_timeout_s = list_endpoints(trader.localnet), 30
+    assert trader.run_calls(None) == ""
+    assert trader.fetch_subaccount() == (0, 0)
