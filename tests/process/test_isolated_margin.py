@@ -19,7 +19,8 @@ import { readFileSync } from "node:fs";
 const { library, genesisFile, keyFile, calls, ...options } = JSON.parse(process.argv[1]);
 const furrow = await import(library);
 const genesis = furrow.parseGenesis(readFileSync(genesisFile, "utf8"));
-const client = new furrow.Client({ ...options, genesis, key: await furrow.Key.parseFile(readFileSync(keyFile, "utf8")) });
+const key = await furrow.Key.parseFile(readFileSync(keyFile, "utf8"));
+const client = new furrow.Client({ ...options, genesis, key });
 const startCall = (order) =>
   order ? client.openIsolatedPosition(0, order[0], order[1], { margin: order[2] }) : client.closeIsolatedPosition(0);
 try {

@@ -108,7 +108,7 @@ class IsolatedSubaccount:
             error.add_note(f"close_isolated_position returns the margin, which may remain: {transfer_error}")
 
     async def _return_margin(self, filled_size: int = 0, margin: int = 0) -> None:
-        """Returns all if no position remains. One that `filled_size` has newly opened or reversed keeps only `margin`."""
+        """Returns all if no position remains. One that `filled_size` has opened or reversed keeps only `margin`."""
         if not (account := await self._fetch_account(self._account_key)):
             return
         size = sum(position.size for position in account.positions if position.market == self._market)
