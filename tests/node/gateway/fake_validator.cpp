@@ -142,6 +142,7 @@ class FakeValidator::State final : public CommittedState, public exchange::Excha
       : header_{validator.header_},
         request_heights_{validator.request_heights_},
         accounts_{validator.accounts_},
+        positions_{validator.positions_},
         last_fill_height_{validator.last_fill_height_},
         config_{validator.chain_.get_genesis().exchange},
         allowance_{validator.allowance_},
@@ -187,7 +188,7 @@ class FakeValidator::State final : public CommittedState, public exchange::Excha
     return accounts_.contains(key) ? std::optional{accounts_.at(key)} : std::nullopt;
   }
   std::optional<exchange::AccountInfo> find_account(exchange::AccountId account) const override {
-    return exchange::AccountInfo{.id = account, .last_fill_height = last_fill_height_, .positions = {{.size = -3}}};
+    return exchange::AccountInfo{.id = account, .last_fill_height = last_fill_height_, .positions = positions_};
   }
   exchange::OrderPage list_open_orders(exchange::AccountId account, exchange::ClientOrderId cursor,
                                        std::size_t limit) const override {
@@ -213,6 +214,7 @@ class FakeValidator::State final : public CommittedState, public exchange::Excha
   ExecutionHeader header_;
   std::map<RequestId, Height> request_heights_;
   std::map<PublicKey, exchange::AccountId> accounts_;
+  std::vector<exchange::PositionInfo> positions_;
   Height last_fill_height_;
   const exchange::ExchangeConfig& config_;
   std::uint32_t allowance_;

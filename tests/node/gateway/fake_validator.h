@@ -114,6 +114,8 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   void remove_history(HeightRange heights);
   void prune_history_below(Height height) { remove_history({{}, height - 1}); }
   void add_account(const PublicKey& key, exchange::AccountId account) { accounts_[key] = account; }
+  // Of every account, from the next commit.
+  void set_positions(std::vector<exchange::PositionInfo> positions) { positions_ = std::move(positions); }
 
  private:
   class History;
@@ -138,6 +140,7 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   std::vector<ExecutedBlock> unannounced_blocks_;
   std::map<RequestId, Height> request_heights_;
   std::map<PublicKey, exchange::AccountId> accounts_;
+  std::vector<exchange::PositionInfo> positions_{{.size = -3}};
   Height last_fill_height_;
   exchange::OrderId last_order_id_;
   std::uint32_t allowance_ = UINT32_MAX;

@@ -113,9 +113,14 @@ TEST_F(MarketDataTest, BlocksThatTheIndexLacksLeaveAPageItsRows) {
 }
 
 TEST_F(MarketDataTest, LedgerHasInsurancePaymentsAndFundingFollowsThePosition) {
-  const auto make_liquidation = [](std::uint64_t sequence, exchange::SignedQuantity position) {
+  validator.set_positions({});
+  exchange::SignedQuantity last_position = 0;
+  const auto make_liquidation = [&](std::uint64_t sequence, exchange::SignedQuantity position) {
+    const exchange::SignedQuantity change = position - std::exchange(last_position, position);
     return exchange::Fill{.kind = exchange::FillKind::liquidation,
                           .market = {1},
+                          .taker_side = change > 0 ? exchange::Side::buy : exchange::Side::sell,
+                          .quantity = {static_cast<std::uint64_t>(std::abs(change))},
                           .taker = {.account = {kTrader, {sequence}}, .position = position, .fee = 3}};
   };
   const auto make_funding = [](std::int64_t index) { return exchange::FundingApplied{{1}, 1, index}; };
