@@ -95,7 +95,7 @@ TEST(CandleFrameTest, IntervalThatIsNotTextIsRefused) {
 
 TEST_F(MarketDataTest, MissingHistoryIsReportedAndGivesNoPartialCandle) {
   for (const exchange::Amount amount : {1, 2})
-    validator.append_block({{{}, {make_fill(1), exchange::Deposited{0, {kTrader}, amount}}}});
+    validator.append_block({{{}, {make_fill(amount), exchange::Deposited{0, {kTrader}, amount}}}});
   validator.announce_restored_state();
   validator.prune_history_below(Height{2});
   EXPECT_THAT(send_get(port, "/v1/markets/0/candles").body, HasSubstr(R"("is_complete":false,"candles":[])"));
