@@ -29,6 +29,7 @@ struct Options {
   // The history index is kept here, and grows only while the disk has more than index_min_free_bytes free.
   std::filesystem::path index_directory;
   std::uint64_t index_min_free_bytes = 0;
+  unsigned index_hash_bit_count = 64;  // Tests lower it, so that the index's keys collide.
 
   // Each of the totals below is divided among clients as share.h describes.
 

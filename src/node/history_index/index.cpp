@@ -21,8 +21,11 @@ constexpr std::uint64_t kMaxLevel = 3;
 // The work of one update.
 constexpr std::size_t kMaxNewRunCount = 4;
 constexpr std::size_t kMaxPagesPerMerge = 2'048;
-constexpr unsigned kMarketShift = std::bit_width(kHeightOffsetMask);
+// Set in the fingerprints of positions, and in no others.
+constexpr Entry kPositionBit = kHeightOffsetMask + 1;
+constexpr unsigned kMarketShift = std::bit_width(kPositionBit);
 constexpr Entry kMarketMask = (std::bit_ceil(exchange::kMaxMarketCount) - 1) << kMarketShift;
+constexpr unsigned kAccountShift = std::bit_width(kMarketMask);
 
 bool has_stored_height(const CommittedHistory& history, const RunHeader& header) {
   return history.find_stored_height(header.last_height) >= header.first_height;
@@ -52,9 +55,10 @@ void sort_by_fingerprint(std::vector<Entry>& entries) {
 }  // namespace
 
 Index::Index(std::shared_ptr<storage::FileSystem> directory, std::uint64_t min_free_bytes, std::uint64_t random_seed,
-             MetricRegistry& metrics)
+             MetricRegistry& metrics, unsigned hash_bit_count)
     : directory_{std::move(directory)},
       min_free_bytes_{min_free_bytes},
+      hash_mask_{~Entry{} << (64 - hash_bit_count)},
       fingerprint_seed_{random_seed},
       file_bytes_{metrics.get_gauge("history_index_bytes", "The size of the index files.")},
       indexed_height_count_{metrics.get_gauge("history_index_heights", "Heights that the index covers.")},
@@ -62,11 +66,21 @@ Index::Index(std::shared_ptr<storage::FileSystem> directory, std::uint64_t min_f
           metrics.get_counter("history_index_failures_total", "Index files that could not be read or written.")} {}
 
 Entry Index::compute_fingerprint(const Key& key) const {
-  // A position's fingerprint ends with its market, so the entries of one account's positions are adjacent.
-  const bool is_position = key.kind == Key::Kind::position;
-  const std::array words{static_cast<std::uint64_t>(key.kind), key.first_value, is_position ? 0 : key.second_value};
-  const Entry hash = XXH3_64bits_withSeed(&words, sizeof words, fingerprint_seed_) & ~kHeightOffsetMask;
-  return is_position ? (hash & ~kMarketMask) | (key.second_value << kMarketShift) : hash;
+  if (key.kind == Key::Kind::position) {
+    // An odd factor permutes the ids below 2^27, so no two positions collide, and spreads them evenly. The market
+    // follows, so the entries of one account's positions are adjacent.
+    constexpr Entry kGoldenRatioFactor = (0x9e37'79b9'7f4a'7c15 >> kAccountShift) | 1U;
+    const Entry account = ((key.first_value + fingerprint_seed_) * kGoldenRatioFactor) << kAccountShift;
+    return (account & hash_mask_) | (key.second_value << kMarketShift) | kPositionBit;
+  }
+  const std::array words{static_cast<std::uint64_t>(key.kind), key.first_value, key.second_value};
+  const Entry hash = XXH3_64bits_withSeed(&words, sizeof words, fingerprint_seed_);
+  return hash & hash_mask_ & ~(kPositionBit | kHeightOffsetMask);
+}
+
+bool Index::is_indexed(Height height) const {
+  const std::shared_lock lock{mutex_};
+  return find_run(height) != nullptr;
 }
 
 const Run* Index::find_run(Height height) const {
@@ -114,23 +128,30 @@ std::optional<Height> Index::find_first_candidate(const Key& key, Height min_hei
   return std::nullopt;
 }
 
-std::optional<exchange::MarketId> Index::find_traded_market(exchange::AccountId account, exchange::MarketId max_market,
-                                                            Height max_height) const {
-  std::optional<exchange::MarketId> market;
-  while (max_height != Height{} && market != max_market) {
+MarketSearch Index::find_traded_market(exchange::AccountId account, exchange::MarketId max_market,
+                                       HeightRange heights) const {
+  MarketSearch search;
+  while (heights.last > heights.after && search.market != max_market) {
     const std::shared_lock lock{mutex_};
-    const Run* run = find_run(max_height);
-    if (run == nullptr) return max_market;
+    const Run* run = find_run(heights.last);
+    if (run == nullptr) return {search.market, heights.last};
+    RunReader reader{*directory_, *run};
     const Entry fingerprint = compute_fingerprint(make_position_key(account, max_market));
-    const auto entries = RunReader{*directory_, *run}.find_neighbors(fingerprint | kHeightOffsetMask);
-    if (!entries) return max_market;
-    if (const std::optional<Entry> entry = entries->at_or_below; entry && *entry >= (fingerprint & ~kMarketMask)) {
-      const exchange::MarketId traded_market{static_cast<std::uint16_t>((*entry & kMarketMask) >> kMarketShift)};
-      market = std::max(market.value_or(traded_market), traded_market);
+    for (Entry target = fingerprint | kHeightOffsetMask;;) {
+      const auto entries = reader.find_neighbors(target);
+      if (!entries) return {search.market, heights.last};
+      const std::optional<Entry> entry = entries->at_or_below;
+      if (!entry || *entry < (fingerprint & ~kMarketMask)) break;
+      // The entries of another kind of key can lie between those of two markets.
+      target = (*entry & ~kHeightOffsetMask) - 1;
+      if ((*entry & kPositionBit) == 0) continue;
+      const exchange::MarketId market{static_cast<std::uint16_t>((*entry & kMarketMask) >> kMarketShift)};
+      search.market = std::max(search.market.value_or(market), market);
+      break;
     }
-    max_height = run->header.first_height - 1;
+    heights.last = run->header.first_height - 1;
   }
-  return market;
+  return search;
 }
 
 void Index::update_runs(const CommittedHistory& history, Height committed_height) {

@@ -19,7 +19,14 @@ struct RecordScan {
   Height height;
   // The records cover every block from this time on.
   UnixTimeMs covered_from_ms = 0;
+  Height unread_height;             // The scan has read every block above it.
   bool is_history_missing = false;  // The scan ended at a block that this node lacks.
+};
+
+struct MarketSearch {
+  std::optional<exchange::MarketId> market;
+  // The search ended at this height, which no run covers.
+  std::optional<Height> unindexed_height;
 };
 
 // Tells which committed blocks may have a key. It is derived from the history alone, and a part that is missing or
@@ -27,18 +34,25 @@ struct RecordScan {
 class Index {
  public:
   // No file is written that would leave less than `min_free_bytes` on the disk. `random_seed` must be unknown to
-  // clients, who could otherwise choose ids whose fingerprints collide with those of others.
+  // clients, who could otherwise choose ids whose fingerprints collide with those of others. Tests lower
+  // `hash_bit_count` to make keys collide.
   Index(std::shared_ptr<storage::FileSystem> directory, std::uint64_t min_free_bytes, std::uint64_t random_seed,
-        MetricRegistry& metrics);
+        MetricRegistry& metrics, unsigned hash_bit_count = 64);
 
+  // Whether a run covers `height`. Otherwise its block is a candidate for every key. Thread-safe.
+  [[nodiscard]] bool is_indexed(Height height) const;
   // The highest height from `min_height` to `max_height` whose block may have `key`. Thread-safe; blocks on the disk.
   [[nodiscard]] std::optional<Height> find_candidate(const Key& key, Height min_height, Height max_height) const;
   // The same for the lowest such height.
   [[nodiscard]] std::optional<Height> find_first_candidate(const Key& key, Height min_height, Height max_height) const;
-  // The highest market up to `max_market` in which the account may have a fill at or below `max_height`.
-  [[nodiscard]] std::optional<exchange::MarketId> find_traded_market(exchange::AccountId account,
-                                                                     exchange::MarketId max_market,
-                                                                     Height max_height) const;
+  // The highest market up to `max_market` in which the account may have a fill at one of `heights`, which are searched
+  // from the highest one down.
+  [[nodiscard]] MarketSearch find_traded_market(exchange::AccountId account, exchange::MarketId max_market,
+                                                HeightRange heights) const;
+  // The lots that OrderReduced events at `heights` took from the order. Fails at a missing block, and if too many
+  // blocks are not indexed.
+  [[nodiscard]] Result<std::uint64_t> sum_reduced_lots(const CommittedHistory& history, exchange::OrderId order_id,
+                                                       HeightRange heights) const;
 
   // Reads the records of `range` from `max_height` backwards, until it has `min_record_count` of them, reaches its read
   // limit or lacks a block. Thread-safe; blocks on the disk.
@@ -74,6 +88,7 @@ class Index {
 
   std::shared_ptr<storage::FileSystem> directory_;
   std::uint64_t min_free_bytes_;
+  Entry hash_mask_;
   // Guards the next two members. The updating thread alone changes them, so it reads them without the lock.
   mutable std::shared_mutex mutex_;
   std::uint64_t fingerprint_seed_;

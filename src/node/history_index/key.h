@@ -19,7 +19,9 @@ struct Key {
     ledger,
     position,
     withdrawal,
-    trigger
+    trigger,
+    amendment,
+    account_creation
   };
   Kind kind{};
   std::uint64_t first_value = 0;
@@ -31,12 +33,16 @@ struct Key {
 [[nodiscard]] Key make_request_key(const RequestId& request_id);
 // This id or a nearby one was assigned. Ids are consecutive, so one key serves many orders.
 [[nodiscard]] Key make_order_range_key(exchange::OrderId order_id);
-// The order was closed, or changed other than by a fill.
+// The order was filled, cancelled, or replaced by one with another id. That happens once.
 [[nodiscard]] Key make_order_key(exchange::OrderId order_id);
+// The order was replaced, and kept its id.
+[[nodiscard]] Key make_amendment_key(exchange::OrderId order_id);
 // An order with this id was closed, or had a fill.
 [[nodiscard]] Key make_client_order_key(exchange::AccountId account, exchange::ClientOrderId client_order_id);
 // An event names the account.
 [[nodiscard]] Key make_account_key(exchange::AccountId account);
+// The block has the account's first event.
+[[nodiscard]] Key make_account_creation_key(exchange::AccountId account);
 // The account's collateral changed.
 [[nodiscard]] Key make_ledger_key(exchange::AccountId account);
 // The account had a fill in the market.
@@ -48,10 +54,14 @@ struct Key {
 // The key of a fill, a mark price or a funding event, whose first_value is the market. Other events have none.
 [[nodiscard]] std::optional<Key> find_market_key(const exchange::Event& event);
 
+// Whether `event` gives its block `key`, which is no request key.
+[[nodiscard]] bool has_key(const exchange::Event& event, const Key& key);
+
 struct OrderIds {
   exchange::AccountId account;
   exchange::OrderId order_id;
   exchange::ClientOrderId client_order_id;
+  bool operator==(const OrderIds&) const = default;
 };
 
 // The order that `event` leaves filled or cancelled, if there is one.

@@ -23,6 +23,7 @@ void TradeSummary::append_trades(const TradeSummary& later) {
 }
 
 void MarketRecord::merge_record(const MarketRecord& later) {
+  if (key.series == Series::order_reductions) payload[0] += later.get_reduced_lots();
   // Funding is applied once in an interval of block time, so its records with equal keys are equal.
   if (key.series != Series::minute_trades && key.series != Series::hour_trades) return;
   TradeSummary trades = get_trades();
@@ -48,6 +49,9 @@ void append_market_records(const ExecutionHeader& header, const exchange::Event&
     add_record(Series::funding, funding->market, 1,
                FundingSummary{header.height, funding->rate_ppm, funding->funding_index});
     add_record(Series::funding_blocks, {}, 1, FundingSummary{header.height});
+  } else if (const auto* reduced = std::get_if<exchange::OrderReduced>(&event)) {
+    records.push_back({{.series = Series::order_reductions, .order_id = reduced->order_id, .height = header.height},
+                       {reduced->cancelled_quantity.value}});
   }
 }
 

@@ -33,16 +33,20 @@ struct FundingSummary {
 
 // The values are in the index files: append only.
 enum class Series : std::uint32_t {
-  minute_trades,  // A TradeSummary at the start of each minute with a trade.
-  hour_trades,    // The same for each hour.
-  funding,        // A FundingSummary at the block time of each FundingApplied.
-  funding_blocks  // A FundingSummary with only a height, in market 0, for each block that has such an event.
+  minute_trades,    // A TradeSummary at the start of each minute with a trade.
+  hour_trades,      // The same for each hour.
+  funding,          // A FundingSummary at the block time of each FundingApplied.
+  funding_blocks,   // A FundingSummary with only a height, in market 0, for each block that has such an event.
+  order_reductions  // The lots of one order's OrderReduced events in one block, in market 0 and at time 0.
 };
 
 struct RecordKey {
   Series series{};
   std::uint32_t market = 0;
   UnixTimeMs time_ms = 0;
+  // Only in Series::order_reductions.
+  exchange::OrderId order_id;
+  Height height;
   auto operator<=>(const RecordKey&) const = default;
 };
 
@@ -53,6 +57,7 @@ struct MarketRecord {
 
   [[nodiscard]] TradeSummary get_trades() const { return std::bit_cast<TradeSummary>(payload); }
   [[nodiscard]] FundingSummary get_funding() const { return std::bit_cast<FundingSummary>(payload); }
+  [[nodiscard]] std::uint64_t get_reduced_lots() const { return payload[0]; }
   // `later` has the same key, and summarizes later events.
   void merge_record(const MarketRecord& later);
 };

@@ -45,9 +45,9 @@ Result<std::shared_ptr<const Run>> Index::summarize_block(const CommittedHistory
 
 std::optional<RecordScan> Index::try_scan_records(const CommittedHistory& history, const RecordRange& range,
                                                   Height max_height, std::size_t min_record_count) const {
-  RecordScan scan{.height = max_height, .covered_from_ms = range.end_ms};
+  RecordScan scan{.height = max_height, .covered_from_ms = range.end_ms, .unread_height = max_height};
   std::size_t used_bytes = 0;
-  for (Height cursor = max_height; scan.covered_from_ms > range.start_ms; used_bytes += kReadOverheadBytes) {
+  for (Height& cursor = scan.unread_height; scan.covered_from_ms > range.start_ms; used_bytes += kReadOverheadBytes) {
     if (cursor == Height{}) {
       scan.covered_from_ms = 0;
       break;
@@ -85,6 +85,30 @@ RecordScan Index::scan_records(const CommittedHistory& history, const RecordRang
   while (true) {
     if (auto scan = try_scan_records(history, range, max_height, min_record_count)) return *std::move(scan);
   }
+}
+
+Result<std::uint64_t> Index::sum_reduced_lots(const CommittedHistory& history, exchange::OrderId order_id,
+                                              HeightRange heights) const {
+  std::uint64_t lots = 0;
+  const auto read_run = [&](const Run& run) {
+    const Result<std::uint64_t> run_lots = RunReader{*directory_, run}.sum_reduced_lots(order_id, heights);
+    if (!run_lots) return false;
+    lots += *run_lots;
+    heights.last = run.header.first_height - 1;
+    return true;
+  };
+  for (std::size_t used_bytes = 0; heights.last > heights.after;) {
+    {
+      const std::shared_lock lock{mutex_};
+      if (const Run* run = find_run(heights.last); run != nullptr && read_run(*run)) continue;
+    }
+    if (used_bytes >= kMaxScanBytes) return make_error("height {} is not yet indexed", heights.last);
+    used_bytes += kReadOverheadBytes;
+    const auto block = summarize_block(history, heights.last, used_bytes);
+    if (!block) return block.error();
+    read_run(**block);
+  }
+  return lots;
 }
 
 }  // namespace furrow::history_index

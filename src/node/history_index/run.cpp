@@ -140,6 +140,22 @@ Result<std::vector<MarketRecord>> RunReader::read_records(const RecordRange& ran
   return records;
 }
 
+Result<std::uint64_t> RunReader::sum_reduced_lots(exchange::OrderId order_id, HeightRange heights) {
+  const auto make_key = [&](Height height) {
+    return RecordKey{.series = Series::order_reductions, .order_id = order_id, .height = height};
+  };
+  const Result<std::uint64_t> first_index = seek_record(0, make_key(heights.after + 1));
+  if (!first_index) return first_index.error();
+  std::uint64_t lots = 0;
+  for (std::uint64_t index = *first_index; index < run_.header.record_count; ++index) {
+    const Result<MarketRecord> record = read_record(index);
+    if (!record) return record.error();
+    if (record->key > make_key(heights.last)) break;
+    lots += record->get_reduced_lots();
+  }
+  return lots;
+}
+
 Result<RunReader::Neighbors> RunReader::find_neighbors(Entry target) {
   std::optional<Entry> entry_below;  // The highest one read that is at most `target`.
   std::optional<Entry> entry_above;

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "history_index/market_record.h"
+#include "protocol/height_ranges.h"
 #include "storage/file_system.h"
 
 // A run is the sorted index of one range of heights. docs/history-index.md specifies its file.
@@ -13,7 +14,7 @@ namespace furrow::history_index {
 using Entry = std::uint64_t;
 inline constexpr Entry kHeightOffsetMask = (Entry{1} << 24U) - 1;
 
-inline constexpr std::uint64_t kFormatVersion = 2;
+inline constexpr std::uint64_t kFormatVersion = 3;
 
 struct RunHeader {
   std::uint64_t format_version = kFormatVersion;
@@ -77,6 +78,8 @@ class RunReader {
   [[nodiscard]] Result<MarketRecord> read_record(std::uint64_t index);
   // Returns them in the order of their keys.
   [[nodiscard]] Result<std::vector<MarketRecord>> read_records(const RecordRange& range);
+  // The sum of the order's records of Series::order_reductions.
+  [[nodiscard]] Result<std::uint64_t> sum_reduced_lots(exchange::OrderId order_id, HeightRange heights);
 
  private:
   // The lowest index from `begin` on whose key is at least `key`, or the run's record_count.

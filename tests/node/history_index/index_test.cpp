@@ -144,11 +144,11 @@ TEST_F(IndexTest, KeepsItsFilesAcrossARestart) {
   EXPECT_LT(history.read_count, 30);
 }
 
-TEST_F(IndexTest, WritesThePinnedFileOfFormatVersion2) {
+TEST_F(IndexTest, WritesThePinnedFileOfFormatVersion3) {
   commit_blocks(16);
   const auto [name, content] = *disk.copy_image().begin();
   EXPECT_EQ(fmt::format("{} {}", name, crypto::compute_sha256(content)),
-            "000000000001-000000000020-1.run 0d1b69c3608e04c417bf5aeaa6b732948aea6af1f77ae6a86adf80f401084880");
+            "000000000001-000000000020-1.run 8eab64d86e7316f07a57a734f273b1a7f3be3c87004f397321aa454ab01d28c5");
 }
 
 TEST_F(IndexTest, MissesNoBlockAfterAPowerLossOrCrashAtAnyWrite) {

@@ -29,6 +29,7 @@ struct AccountBlock {
   SharedResults results;
   StreamContent content;
 };
+using SharedAccountBlock = std::shared_ptr<const AccountBlock>;
 
 // Reads one page of a history, the latest row first. It reads each block once, and blocks on the disk.
 class AccountHistory {
@@ -37,10 +38,13 @@ class AccountHistory {
   [[nodiscard]] static RefusalOr<AccountHistory> open_page(const QuerySource& source, exchange::AccountId account,
                                                            const AccountHistoryParameters& parameters);
 
-  // The latest block up to `max_height`, or the earliest from `min_height` on, that may have `key` and has events of
-  // the account. Null if there is none. They fail at a missing block and at the query's read limit.
-  [[nodiscard]] Result<const AccountBlock*> read_previous_block(const history_index::Key& key, Height max_height);
-  [[nodiscard]] Result<const AccountBlock*> read_next_block(const history_index::Key& key, Height min_height);
+  // The last or the first block at `heights` in which an event of the account has `key`. Null if there is none. These
+  // three fail at a missing block, and once the query has read too many blocks that are not indexed.
+  [[nodiscard]] Result<SharedAccountBlock> read_last_block(const history_index::Key& key, HeightRange heights);
+  [[nodiscard]] Result<SharedAccountBlock> read_first_block(const history_index::Key& key, HeightRange heights);
+  // The highest market up to `max_market` in which the account may have a fill at one of `heights`.
+  [[nodiscard]] Result<std::optional<exchange::MarketId>> find_traded_market(exchange::MarketId max_market,
+                                                                             HeightRange heights);
 
   // Calls `add_rows` for each block that may have `key`, from the cursor backwards, until the page or the range ends.
   [[nodiscard]] Result<void> visit_blocks(const history_index::Key& key,
@@ -55,8 +59,9 @@ class AccountHistory {
   // `rows` is a record with the page's rows. After an error in `status`, the page ends at the cursor if that has moved.
   template <typename Rows>
   [[nodiscard]] QueryResult make_response(const Result<void>& status, const Rows& rows) const {
-    if (!status && cursor_ == first_cursor_) return report_unavailable(status.error());
-    return source_->make_response(make_page_fields(is_full_ || !status), rows);
+    const bool has_failed = !status && !is_cursor_before_account();
+    if (has_failed && cursor_ == first_cursor_) return report_unavailable(status.error());
+    return source_->make_response(make_page_fields(status ? is_full_ : has_failed), rows);
   }
 
  private:
@@ -71,7 +76,8 @@ class AccountHistory {
       : source_{&source}, account_{account}, parameters_{&parameters}, first_cursor_{cursor}, cursor_{cursor} {}
 
   // A skipped height gives a block without content.
-  [[nodiscard]] Result<const AccountBlock*> read_block(Height height);
+  [[nodiscard]] Result<SharedAccountBlock> read_block(Height height);
+  [[nodiscard]] bool is_cursor_before_account() const;
   [[nodiscard]] PageFields make_page_fields(bool has_next_page) const;
 
   const QuerySource* source_;
@@ -81,8 +87,11 @@ class AccountHistory {
   HistoryCursor cursor_;
   std::size_t row_count_ = 0;
   bool is_full_ = false;
+  // All work. It ends the page between two rows, and limits the cache of blocks.
   ReadBudget budget_{ReadBudget::kQueryBytes};
-  std::map<Height, AccountBlock> blocks_;
+  // A row needs only a few indexed blocks, so only the others can make it fail.
+  ReadBudget unindexed_budget_{ReadBudget::kQueryBytes};
+  std::map<Height, SharedAccountBlock> blocks_;
 };
 
 [[nodiscard]] QueryResult list_ledger_entries(const QuerySource& source, exchange::AccountId account,

@@ -8,39 +8,70 @@ namespace furrow::gateway {
 
 using exchange::OrderId;
 
+namespace {
+
+// Returns the indexes of the pages that prove how the order closed, or none if it stays open.
+std::vector<std::uint32_t> apply_block(const ProvenResults& block, OrderId order_id, OrderTrace& trace) {
+  std::vector<std::uint32_t> page_indexes;
+  std::optional<std::uint32_t> fill_page_index;  // Of the order's last fill as a taker.
+  for_each_event(block.results->pages, [&](const exchange::Event& event, std::uint32_t page_index) {
+    const auto* const fill = std::get_if<exchange::Fill>(&event);
+    if (fill != nullptr && fill->taker.order_id == order_id) fill_page_index = page_index;
+    if (!trace.apply_event(event, block.header)) return;
+    // That fill proves the status. A fired order's events belong to no request, so a page can end between them.
+    if (fill_page_index && *fill_page_index != page_index) page_indexes.push_back(*fill_page_index);
+    page_indexes.push_back(page_index);
+  });
+  return page_indexes;
+}
+
+// Traces the order from its last placement or amendment, which `search` finds below the block `closing`.
+std::optional<OrderTrace> trace_quantities(ResultsReader& reader, BlockSearch& search, OrderId order_id,
+                                           const ProvenResults& closing) {
+  search.set_keys({history_index::make_amendment_key(order_id)});
+  search.include_creation(order_id);
+  while (true) {
+    const auto block = search.read_previous_block();
+    if (!block || !*block) return std::nullopt;
+    OrderTrace trace{order_id};
+    apply_block(**block, order_id, trace);
+    if (!trace.has_total_quantity()) {
+      search.refund_collision(**block);
+      continue;
+    }
+    const Result<std::uint64_t> lots = reader.get_index().sum_reduced_lots(
+        reader.get_history(), order_id, {(*block)->header.height, closing.header.height - 1});
+    if (!lots) return std::nullopt;
+    trace.add_reduced_lots(*lots);
+    apply_block(closing, order_id, trace);
+    return trace;
+  }
+}
+
+}  // namespace
+
 Result<ClosedOrder> read_closed_order(ResultsReader& reader, OrderId order_id, Height height) {
   BlockSearch search{reader, {history_index::make_order_key(order_id)}, height};
-  std::optional<ClosedOrder> order;
-  for (std::uint64_t cancelled_lots = 0; !order || !order->filled_quantity;) {
-    if (order) search.include_creation(order_id);
+  while (true) {
     const auto block = search.read_previous_block();
-    if (order && (!block || !*block)) break;
     if (!block && search.skip_gap()) continue;  // An order closes only once.
     if (!block) return block.error();
     if (!*block) return make_error("no event in the history closes the order with order_id {}", order_id);
-    const ProvenResults& results = **block;
+    const ProvenResults& closing = **block;
     OrderTrace trace{order_id};
-    std::optional<std::uint32_t> fill_page_index;  // Of the order's last fill as a taker.
-    for_each_event(results.results->pages, [&](const exchange::Event& event, std::uint32_t page_index) {
-      if (const auto* const fill = std::get_if<exchange::Fill>(&event);
-          fill != nullptr && fill->taker.order_id == order_id)
-        fill_page_index = page_index;
-      if (!trace.apply_event(event, results.header) || order) return;
-      order.emplace(trace.get_closed_order().value()).proof = {results.finality,
-                                                               {make_page_proof(*results.results, page_index)}};
-      // That fill proves the status. A fired order's events belong to no request, so a page can end between them.
-      if (fill_page_index.value_or(page_index) != page_index) {
-        auto& pages = order->proof->pages;
-        pages.insert(pages.begin(), make_page_proof(*results.results, *fill_page_index));
-      }
-    });
-    cancelled_lots += trace.get_cancelled_lots();
-    if (!order || !trace.get_total_quantity()) continue;
-    order->filled_quantity = *trace.get_total_quantity() - cancelled_lots;
-    if (const auto dropped_quantity = trace.get_dropped_quantity())
-      order->cancelled_quantity = *dropped_quantity + cancelled_lots;
+    const std::vector<std::uint32_t> page_indexes = apply_block(closing, order_id, trace);
+    if (page_indexes.empty()) {
+      search.refund_collision(closing);
+      continue;
+    }
+    ClosedOrder order = trace.get_closed_order().value();
+    EventProof& proof = order.proof.emplace(closing.finality);
+    for (const std::uint32_t index : page_indexes) proof.pages.push_back(make_page_proof(*closing.results, index));
+    if (!trace.has_total_quantity()) trace = trace_quantities(reader, search, order_id, closing).value_or(trace);
+    order.filled_quantity = trace.get_filled_quantity();
+    order.cancelled_quantity = trace.get_cancelled_quantity();
+    return order;
   }
-  return *std::move(order);
 }
 
 Result<std::optional<OrderId>> find_closed_order_id(ResultsReader& reader, exchange::AccountId account,
@@ -49,13 +80,14 @@ Result<std::optional<OrderId>> find_closed_order_id(ResultsReader& reader, excha
   std::optional<OrderId> order_id;
   while (!order_id) {
     const auto block = search.read_previous_block();
-    if (!block) return block.error();
-    if (!*block) break;
+    if (!block && !is_account_created_after(reader, account, {search.get_cursor(), height})) return block.error();
+    if (!block || !*block) break;
     for_each_event((*block)->results->pages, [&](const exchange::Event& event, std::uint32_t /*page_index*/) {
       const auto closed = history_index::find_closed_order(event);
       if (closed && closed->account == account && closed->client_order_id == client_order_id)
         order_id = closed->order_id;
     });
+    if (!order_id) search.refund_collision(**block);
   }
   return order_id;
 }

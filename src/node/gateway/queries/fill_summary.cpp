@@ -17,6 +17,7 @@ class NotionalTrace {
         filled_lots_{filled_quantity.value},
         remaining_lots_{filled_lots_} {}
 
+  bool operator==(const NotionalTrace&) const = default;
   [[nodiscard]] bool is_complete() const { return remaining_lots_ == 0; }
   // The order whose creation comes next. Without one, the next event is the last fill of an order that was replaced.
   [[nodiscard]] std::optional<exchange::OrderId> get_awaited_order_id() const { return awaited_order_id_; }
@@ -89,7 +90,10 @@ FillSummary read_fill_summary(BlockSearch& search, const history_index::OrderIds
     }
     const auto block = search.read_previous_block();
     if (!block || !*block) return {};
-    trace.apply_events(filter_events((*block)->results->pages, {StreamKey::Kind::account, order.account.value}).events);
+    const auto events = filter_events((*block)->results->pages, {StreamKey::Kind::account, order.account.value}).events;
+    const NotionalTrace previous_trace = trace;
+    trace.apply_events(events);
+    if (trace == previous_trace) search.refund_collision(**block);
   }
   return trace.make_summary();
 }

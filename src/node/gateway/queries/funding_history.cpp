@@ -1,14 +1,17 @@
 #include <ranges>
 
-#include "gateway/queries/account_history.h"
+#include "gateway/committed_frames.h"
+#include "gateway/queries/block_search.h"
+#include "gateway/queries/position_history.h"
 
-// No event names the accounts that pay funding. A payment is the position after the account's last earlier fill, times
-// the growth of the market's funding index.
+// No event names the accounts that pay funding. A payment is the position at that time, times the growth of the
+// market's funding index.
 namespace furrow::gateway {
 namespace {
 
 using exchange::MarketId;
 using history_index::FundingSummary;
+using history_index::Key;
 using history_index::Series;
 
 struct FundingPayment {
@@ -33,30 +36,59 @@ exchange::Amount compute_amount(exchange::SignedQuantity position, std::int64_t 
   return static_cast<exchange::Amount>(std::clamp<__int128_t>(amount, INT64_MIN, INT64_MAX));
 }
 
+// The growth of the market's index at `funding`, if `block` has an earlier event that shows it.
+std::optional<std::int64_t> find_index_growth(const ProvenResults& block, MarketId market,
+                                              const FundingSummary& funding) {
+  // The exchange clamps an index only beyond this.
+  constexpr std::int64_t kMaxUnclampedIndex = std::int64_t{1} << 60U;
+  std::optional<std::int64_t> growth;
+  bool is_earlier = true;
+  for_each_event(block.results->pages, [&](const exchange::Event& event, std::uint32_t /*page_index*/) {
+    const auto* applied = std::get_if<exchange::FundingApplied>(&event);
+    if (applied != nullptr && applied->market == market) {
+      is_earlier = block.header.height < funding.height;
+      if (is_earlier) growth = funding.funding_index - applied->funding_index;
+    }
+    const auto* mark = std::get_if<exchange::MarkPriceUpdated>(&event);
+    if (is_earlier && mark != nullptr && mark->market == market && std::abs(funding.funding_index) < kMaxUnclampedIndex)
+      growth = funding.rate_ppm * mark->mark_price.value;
+  });
+  return growth;
+}
+
 class FundingReader {
  public:
   FundingReader(const QuerySource& source, exchange::AccountId account, const AccountHistoryParameters& parameters,
                 AccountHistory& history)
-      : source_{source}, account_{account}, parameters_{parameters}, history_{history} {}
+      : source_{source},
+        account_{account},
+        parameters_{parameters},
+        history_{history},
+        positions_{source, account, history} {}
 
   [[nodiscard]] Result<void> read_page(FundingRows& rows) {
     for (std::size_t block_index = 0;; ++block_index) {
       const auto block = find_funding_block(block_index, parameters_.start_ms);
-      if (!block) return block.error();
+      if (!block) {
+        std::ignore = history_.advance_cursor({max_height_});
+        return block.error();
+      }
       if (!*block || (*block)->time_ms < parameters_.start_ms) return {};
       const Height height = (*block)->height;
+      if (height > history_.get_cursor().height) continue;
       if (!history_.advance_cursor({height})) return {};
       // The markets above a cursor within the block have not been examined.
-      bool may_have_earlier_rows = history_.get_cursor().index != UINT64_MAX;
-      for (auto market = find_market(history_.get_cursor().index, height); market;
-           market = market->value == 0 ? std::nullopt : find_market(market->value - 1U, height)) {
-        if (!history_.advance_cursor({height, market->value})) return {};
-        const Result<Position> position = find_position(*market, height);
-        if (!position) return position.error();
-        may_have_earlier_rows = may_have_earlier_rows || position->fill_height != Height{};
-        if (position->size != 0) FURROW_RETURN_IF_ERROR(add_payment(block_index, *market, position->size, rows));
+      bool may_have_position = history_.get_cursor().index != UINT64_MAX;
+      for (auto market = find_market(history_.get_cursor().index, height); !market || *market;
+           market = (*market)->value == 0 ? std::optional<MarketId>{} : find_market((*market)->value - 1U, height)) {
+        if (!market) return market.error();
+        if (!history_.advance_cursor({height, (*market)->value})) return {};
+        const Result<exchange::SignedQuantity> size = positions_.find_size(**market, height);
+        if (!size) return size.error();
+        may_have_position = may_have_position || *size != 0;
+        if (*size != 0) FURROW_RETURN_IF_ERROR(add_payment(block_index, **market, *size, rows));
       }
-      if (!may_have_earlier_rows) return {};
+      if (!may_have_position && !skip_to_previous_fill(height)) return {};
     }
   }
 
@@ -66,10 +98,16 @@ class FundingReader {
     UnixTimeMs time_ms = 0;
   };
 
-  struct Position {
-    Height fill_height;  // 0 without an earlier fill.
-    exchange::SignedQuantity size = 0;
-  };
+  // The account has no position at the funding of `height`, and so none since its previous fill. Returns false if the
+  // page ends.
+  [[nodiscard]] bool skip_to_previous_fill(Height height) {
+    const history_index::Key key = parameters_.market ? history_index::make_position_key(account_, *parameters_.market)
+                                                      : history_index::make_account_key(account_);
+    const std::optional<Height> candidate = source_.results->get_index().find_candidate(key, {}, height);
+    if (!candidate) return false;
+    max_height_ = std::min(max_height_, *candidate);
+    return history_.advance_cursor({std::min(*candidate, height - 1)});
+  }
 
   [[nodiscard]] history_index::RecordScan scan_records(const history_index::RecordRange& range, Height max_height,
                                                        std::size_t min_record_count) {
@@ -83,8 +121,11 @@ class FundingReader {
   [[nodiscard]] Result<std::optional<FundingBlock>> find_funding_block(std::size_t index, UnixTimeMs start_ms) {
     while (index >= blocks_.size() && end_ms_ > start_ms) {
       const auto scan = scan_records({Series::funding_blocks, 0, 1, start_ms, end_ms_}, max_height_, 1);
-      if (scan.records.empty() && scan.covered_from_ms > start_ms)
-        return make_error("the funding below height {} is missing or not yet indexed", max_height_);
+      if (scan.records.empty() && scan.covered_from_ms > start_ms) {
+        max_height_ = scan.unread_height;
+        return make_error("height {} is {}", max_height_,
+                          scan.is_history_missing ? "pruned or missing on this node" : "not yet indexed");
+      }
       if (scan.records.empty()) break;
       for (const history_index::MarketRecord& record : std::views::reverse(scan.records)) {
         end_ms_ = record.key.time_ms;
@@ -95,54 +136,11 @@ class FundingReader {
     return index < blocks_.size() ? std::optional{blocks_[index]} : std::nullopt;
   }
 
-  // The highest market up to `max_market` that the page covers. `height` never grows from one call to the next.
-  [[nodiscard]] std::optional<MarketId> find_market(std::uint64_t max_market, Height height) {
+  // The highest market up to `max_market` that the page covers.
+  [[nodiscard]] Result<std::optional<MarketId>> find_market(std::uint64_t max_market, Height height) {
     if (parameters_.market) return parameters_.market->value <= max_market ? parameters_.market : std::nullopt;
     const MarketId bound{static_cast<std::uint16_t>(std::min(max_market, source_.get_config().markets.size() - 1))};
-    const auto [entry, is_new] = traded_markets_.try_emplace(bound);
-    if (is_new) {
-      history_.get_budget().charge_reads(kIndexSearchReadCount);
-      entry->second = source_.results->get_index().find_traded_market(account_, bound, height);
-    }
-    return entry->second;
-  }
-
-  [[nodiscard]] Result<Position> find_position(MarketId market, Height funding_height) {
-    history_.get_budget().charge_bytes(sizeof(FundingPayment));
-    const auto known = positions_.find(market);
-    if (known != positions_.end() && known->second.fill_height < funding_height) return known->second;
-    for (Height max_height = funding_height;;) {
-      const auto block = history_.read_previous_block(history_index::make_position_key(account_, market), max_height);
-      if (!block) return block.error();
-      if (*block == nullptr) return positions_[market] = {};
-      const Height height = (*block)->header.height;
-      if (const auto size = find_last_size(**block, market, height == funding_height))
-        return positions_[market] = {height, *size};
-      max_height = height - 1;
-    }
-  }
-
-  // The position after the block's last fill in `market`. Under rules version 1, fills preceded their block's funding.
-  [[nodiscard]] std::optional<exchange::SignedQuantity> find_last_size(const AccountBlock& block, MarketId market,
-                                                                       bool stops_at_funding) const {
-    std::optional<exchange::SignedQuantity> size;
-    bool has_stopped = false;
-    const auto apply_event = [&](const exchange::Event& event) {
-      has_stopped = has_stopped || std::holds_alternative<exchange::FundingApplied>(event);
-      const auto* fill = std::get_if<exchange::Fill>(&event);
-      if (has_stopped || fill == nullptr || fill->market != market) return;
-      for (const exchange::FillParty* party : {&fill->maker, &fill->taker}) {
-        if (party->account.id == account_) size = party->position;
-      }
-    };
-    if (!stops_at_funding) std::ranges::for_each(block.content.events, apply_event);
-    const ResultPages& pages = block.results->pages;
-    for (std::size_t index = 0; stops_at_funding && !has_stopped && index < pages.get_page_count(); ++index) {
-      for_each_encoded<Receipt>(pages.get_page(index), [&](const Receipt& receipt) {
-        for_each_encoded<exchange::Event>(receipt.encoded_events, apply_event);
-      });
-    }
-    return size;
+    return positions_.find_market(bound, height);
   }
 
   // Absent if the market was stale in that block.
@@ -154,16 +152,26 @@ class FundingReader {
     return std::optional<FundingSummary>{};
   }
 
-  [[nodiscard]] Result<std::int64_t> read_previous_funding_index(std::size_t block_index, MarketId market) {
-    while (!history_.get_budget().is_exhausted()) {
-      const auto block = find_funding_block(++block_index, 0);
-      if (!block) return block.error();
-      if (!*block) return 0;
-      const auto funding = read_funding(**block, market);
-      if (!funding) return funding.error();
-      if (*funding) return (*funding)->funding_index;
+  // `funding` is the market's in the block with `block_index`.
+  [[nodiscard]] Result<std::int64_t> read_index_growth(std::size_t block_index, MarketId market,
+                                                       const FundingSummary& funding) {
+    if (funding.rate_ppm == 0) return 0;
+    if (const auto block = find_funding_block(block_index + 1, 0); block && *block) {
+      const auto previous = read_funding(**block, market);
+      if (previous && *previous) return funding.funding_index - (*previous)->funding_index;
     }
-    return report_read_limit(blocks_[block_index].height);
+    // The previous interval is pruned, or the market was then stale or not listed, and has since got a mark price.
+    BlockSearch search{
+        *source_.results, {{Key::Kind::mark_price, market.value}, {Key::Kind::funding, market.value}}, funding.height};
+    std::optional<std::int64_t> growth;
+    while (!growth) {
+      const auto block = search.read_previous_block();
+      if (!block) return block.error();
+      growth = *block ? find_index_growth(**block, market, funding) : funding.funding_index;
+      if (!growth) search.refund_collision(**block);
+    }
+    history_.get_budget().charge_bytes(search.get_budget().get_used_bytes());
+    return *growth;
   }
 
   [[nodiscard]] Result<void> add_payment(std::size_t block_index, MarketId market, exchange::SignedQuantity position,
@@ -172,27 +180,23 @@ class FundingReader {
     const auto funding = read_funding(block, market);
     if (!funding) return funding.error();
     if (!*funding) return {};
-    const Result<std::int64_t> previous_index = read_previous_funding_index(block_index, market);
-    if (!previous_index) return previous_index.error();
-    rows.payments.push_back({block.height, block.time_ms, market, position, (*funding)->rate_ppm,
-                             compute_amount(position, (*funding)->funding_index - *previous_index)});
+    const Result<std::int64_t> growth = read_index_growth(block_index, market, **funding);
+    if (!growth) return growth.error();
+    rows.payments.push_back(
+        {block.height, block.time_ms, market, position, (*funding)->rate_ppm, compute_amount(position, *growth)});
     history_.count_row();
     return {};
   }
-
-  // A search through all runs of the index costs about as much as this many block reads.
-  static constexpr std::size_t kIndexSearchReadCount = 4;
 
   const QuerySource& source_;
   exchange::AccountId account_;
   const AccountHistoryParameters& parameters_;
   AccountHistory& history_;
+  PositionHistory positions_;
   std::vector<FundingBlock> blocks_;
   // The bounds of the search for further blocks.
   Height max_height_ = history_.get_cursor().height;
   UnixTimeMs end_ms_ = parameters_.end_ms;
-  std::map<MarketId, std::optional<MarketId>> traded_markets_;  // The results of find_market().
-  std::map<MarketId, Position> positions_;
 };
 
 }  // namespace

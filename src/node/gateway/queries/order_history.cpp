@@ -27,6 +27,7 @@ struct OrderRow {
   OrderStatus status{};
   Quantity filled_quantity;
   Quantity resting_quantity;
+  std::optional<Quantity> cancelled_quantity;
   std::optional<exchange::Amount> filled_notional;
   std::optional<exchange::Price> average_fill_price;
   std::optional<exchange::CancelReason> cancel_reason;
@@ -35,7 +36,7 @@ struct OrderRow {
   std::optional<exchange::TriggerOrderInfo> trigger;  // The trigger order that became this one.
   FURROW_RECORD(OrderRow, order_id, client_order_id, market, side, price, original_quantity, time_in_force,
                 is_reduce_only, created_height, created_time_ms, previous_order_id, status, filled_quantity,
-                resting_quantity, filled_notional, average_fill_price, cancel_reason, next_order_id, closed_time_ms,
+                resting_quantity, cancelled_quantity, filled_notional, average_fill_price, cancel_reason, next_order_id, closed_time_ms,
                 trigger)
 };
 
@@ -97,8 +98,7 @@ class OrderReader {
     OrderTrace trace{row.order_id};
     for (const exchange::Event& event : block_.content.events) {
       trace.apply_event(event, block_.header);
-      if (!row.original_quantity && trace.get_total_quantity())
-        row.original_quantity = *trace.get_total_quantity() + trace.get_dropped_quantity().value_or(Quantity{}).value;
+      if (!row.original_quantity) row.original_quantity = trace.get_whole_quantity();
     }
     if (const auto open_order = source_.get_exchange().find_order(row.order_id)) {
       describe_open_order(*open_order, row);
@@ -124,19 +124,45 @@ class OrderReader {
     row.is_reduce_only = order.is_reduce_only;
   }
 
-  [[nodiscard]] Result<void> read_closing(OrderTrace& trace, OrderRow& row) {
-    for (Height height = block_.header.height; !trace.get_closed_order();) {
-      const auto block = history_.read_next_block(history_index::make_order_key(row.order_id), height + 1);
-      if (!block) return block.error();
-      if (*block == nullptr)
-        return make_error("no event in the history closes the order with order_id {}", row.order_id);
-      for (const exchange::Event& event : (*block)->content.events) trace.apply_event(event, (*block)->header);
-      history_.get_budget().charge_bytes((*block)->content.events.size());
-      height = (*block)->header.height;
+  void apply_block(const AccountBlock& block, OrderTrace& trace) {
+    for (const exchange::Event& event : block.content.events) trace.apply_event(event, block.header);
+    history_.get_budget().charge_bytes(block.content.events.size());
+  }
+
+  // Applies what decides the quantities of an order that outlasts its block: its last amendment, the sum of its
+  // later reductions, and its closing.
+  [[nodiscard]] Result<void> apply_later_blocks(OrderId order_id, OrderTrace& trace) {
+    const auto closing = history_.read_first_block(history_index::make_order_key(order_id),
+                                                   {block_.header.height, source_.get_height()});
+    if (!closing) return closing.error();
+    if (!*closing) return make_error("no event in the history closes the order with order_id {}", order_id);
+    OrderTrace closing_trace{order_id};
+    apply_block(**closing, closing_trace);
+    if (closing_trace.has_total_quantity()) {
+      trace = closing_trace;
+      return {};
     }
+    HeightRange heights{block_.header.height, (*closing)->header.height - 1};
+    const auto amendment = history_.read_last_block(history_index::make_amendment_key(order_id), heights);
+    if (!amendment) return amendment.error();
+    if (*amendment) {
+      apply_block(**amendment, trace);
+      heights.after = (*amendment)->header.height;
+    }
+    const Result<std::uint64_t> lots =
+        source_.results->get_index().sum_reduced_lots(source_.results->get_history(), order_id, heights);
+    if (!lots) return lots.error();
+    trace.add_reduced_lots(*lots);
+    apply_block(**closing, trace);
+    return {};
+  }
+
+  [[nodiscard]] Result<void> read_closing(OrderTrace& trace, OrderRow& row) {
+    if (!trace.get_closed_order()) FURROW_RETURN_IF_ERROR(apply_later_blocks(row.order_id, trace));
     const ClosedOrder& order = trace.get_closed_order().value();
     row.status = order.status;
-    row.filled_quantity = trace.get_total_quantity().value() - trace.get_cancelled_lots();
+    row.filled_quantity = trace.get_filled_quantity().value();
+    row.cancelled_quantity = trace.get_cancelled_quantity();
     row.cancel_reason = order.cancel_reason;
     row.next_order_id = order.next_order_id;
     row.closed_time_ms = order.closed_time_ms;

@@ -22,15 +22,26 @@ class OrderTrace {
     return true;
   }
 
+  // Stands for OrderReduced events between the blocks that are applied.
+  void add_reduced_lots(std::uint64_t lots) { cancelled_lots_ += lots; }
+
   // Without its filled_quantity and cancelled_quantity.
   [[nodiscard]] const std::optional<ClosedOrder>& get_closed_order() const { return closed_order_; }
-  // The filled plus the resting quantity after the block's last placement or replacement of the order.
-  [[nodiscard]] std::optional<Quantity> get_total_quantity() const { return total_quantity_; }
-  // What that action cancelled. Before rules version 5, no event gave it for an immediate-or-cancel order without
-  // fills.
-  [[nodiscard]] std::optional<Quantity> get_dropped_quantity() const { return dropped_quantity_; }
-  // What was cancelled after that event, or in the whole block if it has none.
-  [[nodiscard]] std::uint64_t get_cancelled_lots() const { return cancelled_lots_; }
+  // Whether an event has placed or amended the order. The quantities below count from the last such event.
+  [[nodiscard]] bool has_total_quantity() const { return total_quantity_.has_value(); }
+  // The filled and the resting quantity after that event, plus what its action cancelled.
+  [[nodiscard]] std::optional<Quantity> get_whole_quantity() const {
+    return total_quantity_ ? std::optional{*total_quantity_ + dropped_quantity_.value_or(Quantity{}).value}
+                           : std::nullopt;
+  }
+  // These two are of a closed order, and absent if the events do not show them.
+  [[nodiscard]] std::optional<Quantity> get_filled_quantity() const {
+    if (replaced_filled_quantity_ || !total_quantity_) return replaced_filled_quantity_;
+    return *total_quantity_ - cancelled_lots_;
+  }
+  [[nodiscard]] std::optional<Quantity> get_cancelled_quantity() const {
+    return dropped_quantity_ ? std::optional{*dropped_quantity_ + cancelled_lots_} : std::nullopt;
+  }
 
  private:
   void apply_alternative(const auto& /*other*/) {}
@@ -39,8 +50,8 @@ class OrderTrace {
   void apply_alternative(const exchange::OrderReplaced& replaced) {
     if (replaced.order_id == order_id_ || replaced.old_order_id != order_id_) return apply_outcome(replaced);
     // The event's filled_quantity includes the fills that the new order has just made.
-    set_total_quantity(replaced.filled_quantity - (taker_id_ == replaced.order_id ? taker_lots_ : 0),
-                       replaced.old_resting_quantity);
+    replaced_filled_quantity_ = replaced.filled_quantity - (taker_id_ == replaced.order_id ? taker_lots_ : 0);
+    cancelled_lots_ += replaced.old_resting_quantity.value;
     close_order(OrderStatus::replaced, replaced, replaced.market, replaced.side, replaced.old_price);
     closed_order_->next_order_id = replaced.order_id;
   }
@@ -74,16 +85,12 @@ class OrderTrace {
     if (outcome.order_id != order_id_) return;
     const bool is_resting = outcome.resting_quantity.value != 0;
     if (!remainder_) remainder_ = is_resting ? Quantity{} : taker_remainder_;
-    set_total_quantity(outcome.filled_quantity + outcome.resting_quantity.value, std::exchange(remainder_, {}));
+    total_quantity_ = outcome.filled_quantity + outcome.resting_quantity.value;
+    dropped_quantity_ = std::exchange(remainder_, {});
+    cancelled_lots_ = 0;
     if (is_resting) return;
     const OrderStatus status = taker_remainder_ == Quantity{} ? OrderStatus::filled : OrderStatus::cancelled;
     close_order(status, outcome, outcome.market, outcome.side, outcome.price);
-  }
-
-  void set_total_quantity(Quantity quantity, std::optional<Quantity> dropped_quantity) {
-    total_quantity_ = quantity;
-    dropped_quantity_ = dropped_quantity;
-    cancelled_lots_ = 0;
   }
 
   void close_order(OrderStatus status, const auto& owner, exchange::MarketId market, exchange::Side side,
@@ -95,8 +102,10 @@ class OrderTrace {
   OrderId order_id_;
   std::optional<ClosedOrder> closed_order_;
   std::optional<Quantity> total_quantity_;
+  // Before rules version 5, no event gave it for an immediate-or-cancel order without fills.
   std::optional<Quantity> dropped_quantity_;
   std::uint64_t cancelled_lots_ = 0;
+  std::optional<Quantity> replaced_filled_quantity_;
   std::optional<exchange::CancelReason> cancel_reason_;
   std::optional<Quantity> remainder_;        // Of a RemainderCancelled, until its outcome.
   std::optional<Quantity> taker_remainder_;  // After the order's last fill as a taker.
