@@ -2559,8 +2559,8 @@ components:
       type: object
       additionalProperties: false
       required: [order_id, client_order_id, market, side, price, original_quantity, time_in_force, is_reduce_only,
-        created_height, created_time_ms, previous_order_id, status, filled_quantity, resting_quantity, filled_notional,
-        average_fill_price, cancel_reason, next_order_id, closed_time_ms, trigger]
+        created_height, created_time_ms, previous_order_id, status, filled_quantity, resting_quantity, cancelled_quantity,
+        filled_notional, average_fill_price, cancel_reason, next_order_id, closed_time_ms, trigger]
       properties:
         order_id: {$ref: '#/components/schemas/u64'}
         client_order_id: {$ref: '#/components/schemas/u64'}
@@ -2576,6 +2576,7 @@ components:
         status: {enum: [open, filled, cancelled, replaced]}
         filled_quantity: {$ref: '#/components/schemas/u64'}
         resting_quantity: {$ref: '#/components/schemas/u64'}
+        cancelled_quantity: {oneOf: [{$ref: '#/components/schemas/u64'}, {type: 'null'}]}
         filled_notional: {oneOf: [{$ref: '#/components/schemas/i64'}, {type: 'null'}]}
         average_fill_price: {oneOf: [{$ref: '#/components/schemas/u32'}, {type: 'null'}]}
         cancel_reason: {oneOf: [{$ref: '#/components/schemas/CancelReason'}, {type: 'null'}]}

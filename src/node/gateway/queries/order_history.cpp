@@ -36,8 +36,8 @@ struct OrderRow {
   std::optional<exchange::TriggerOrderInfo> trigger;  // The trigger order that became this one.
   FURROW_RECORD(OrderRow, order_id, client_order_id, market, side, price, original_quantity, time_in_force,
                 is_reduce_only, created_height, created_time_ms, previous_order_id, status, filled_quantity,
-                resting_quantity, cancelled_quantity, filled_notional, average_fill_price, cancel_reason, next_order_id, closed_time_ms,
-                trigger)
+                resting_quantity, cancelled_quantity, filled_notional, average_fill_price, cancel_reason, next_order_id,
+                closed_time_ms, trigger)
 };
 
 struct OrderRows {
