@@ -17,7 +17,14 @@ class ViewReader final : public ExchangeReader {
   [[nodiscard]] RequestAdmission check_request(const RequestBody& request, UnixTimeMs time_ms,
                                                std::uint32_t pending_cost) const override {
     if (get_payload_actions(request).size() > kMaxActionsPerRequest) return {RejectReason::too_many_actions};
-    if (is_system_request(config_, request)) return {.funded_action_count = UINT32_MAX};
+    time_ms = std::max(time_ms, globals_.time_ms);
+    if (is_system_request(config_, request)) {
+      const UnixTimeMs wait_ms = request.actions.empty() ? 0
+                                                         : state_->system_allowances.compute_wait_ms(
+                                                               view_, config_, request, time_ms, pending_cost);
+      if (wait_ms == 0) return {.funded_action_count = UINT32_MAX};
+      return {.refusal = RejectReason::rate_limited, .retry_after_ms = static_cast<std::uint32_t>(wait_ms)};
+    }
     const std::optional<AccountId> id = find_account_id(get_account_key(request));
     if (!id) return {RejectReason::unknown_account};
     if (!is_authorized(*state_, view_, *id, request)) return {RejectReason::unauthorized};
@@ -34,7 +41,6 @@ class ViewReader final : public ExchangeReader {
     if (needs_session_record && !state_->sessions.can_add_record(view_, globals_, *id, count_saved_actions))
       return {.account = id, .is_session_table_full = true};
     const bool is_free = releases_resources(*state_, view_, *id, request);
-    time_ms = std::max(time_ms, globals_.time_ms);
     const Account& account = state_->accounts.get_account(view_, *id);
     Int128 min_equity = state_->portfolios.estimate_surplus(view_, account, MarginLevel::none);
     // The cache gives no useful bound after a restore or a large move of prices.

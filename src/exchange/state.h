@@ -13,6 +13,7 @@
 #include "exchange/provable_tables.h"
 #include "exchange/sessions.h"
 #include "exchange/stored_config.h"
+#include "exchange/system_allowances.h"
 #include "exchange/trigger_orders.h"
 #include "exchange/waiting_accounts.h"
 #include "exchange/work_budget.h"
@@ -40,7 +41,8 @@ struct State {
         trigger_orders{store, config.limits},
         deposit_approvals{store},
         stored_config{store, config},
-        leverage_limits{store, config.limits} {}
+        leverage_limits{store, config.limits},
+        system_allowances{store} {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
@@ -83,6 +85,7 @@ struct State {
   DepositApprovals deposit_approvals;
   StoredConfig stored_config;
   LeverageLimits leverage_limits;
+  SystemAllowances system_allowances;
 };
 
 // What the rules work on while a block executes.

@@ -27,6 +27,10 @@ TestBlock CombinedFlow::generate_block(OrderId last_order_id) {
   if (draw_flag(0.05)) advance_time(draw_element({8U, 12U, 24U}) * UnixTimeMs{3'600'000});
   TestBlock block = RandomFlow::generate_block(last_order_id);
   for (const RequestBody& request : std::vector{block.requests}) add_follow_up(request, block);
+  if (draw_flag(0.01)) {
+    const UpdateOraclePrices update{0, std::vector<OraclePrice>(2'500)};
+    block.system_requests.insert(block.system_requests.begin(), 102, {.signer = kOracleKeys[0], .actions = {update}});
+  }
   return block;
 }
 

@@ -214,5 +214,25 @@ TEST_F(ConfigChangeTest, ReportsWhileAMarketIsDelistedPutNoOracleIntoCooldown) {
   EXPECT_EQ(get_market().status, MarketStatus::disputed);
 }
 
+TEST_F(ConfigChangeTest, OneKeyOfTheOraclesOrOfAThresholdBridgeAddsBoundedHistory) {
+  const PublicKey other_bridge_key = make_key(1ULL << 44U);
+  const RequestBody prices{.signer = kOracleKeys[0],
+                           .actions = {UpdateOraclePrices{0, std::vector<OraclePrice>(2'500)}}};
+  const RequestBody deposits{.signer = kBridgeKey, .actions = std::vector<Action>(256, DepositOnce{make_key(0), 0, 1})};
+  const auto count_executed = [&](const RequestBody& request) {
+    block_.system_requests.assign(300, request);
+    return execute_block().size() / request.actions.size();
+  };
+  start_with_dollars({1});
+  EXPECT_EQ(count_executed(prices), 101);
+  EXPECT_EQ(chain_->create_reader()->check_request(prices, 0, 0).refusal, RejectReason::rate_limited);
+  EXPECT_EQ(count_executed(prices), 3);
+  EXPECT_EQ(count_executed({.signer = kOracleKeys[1], .actions = prices.actions}), 101);
+  EXPECT_EQ(count_executed(deposits), 300);
+  execute_update({.add_bridge_keys = {other_bridge_key}, .bridge_threshold = 2});
+  EXPECT_EQ(count_executed(deposits), 141);
+  EXPECT_EQ(count_executed({.signer = other_bridge_key, .actions = deposits.actions}), 141);
+}
+
 }  // namespace
 }  // namespace furrow::exchange

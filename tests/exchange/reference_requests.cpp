@@ -33,7 +33,7 @@ void ReferenceModel::execute_request(const RequestBody& request) {
                : is_one_of<UpdateOraclePrices>(action) && std::ranges::count(config_.oracle_keys, request.signer) > 0;
   });
   const std::optional<AccountId> id = is_system_request ? AccountId{} : admit_request(request);
-  if (!id) return;
+  if (!id || (is_system_request && !request.actions.empty() && rules_version_ >= 6 && !try_pay_bytes(request))) return;
   schedule_outcome_.reset();
   if (!is_system_request) apply_due_schedule(*id);
   for (const Action& action : request.actions) {
@@ -90,6 +90,23 @@ bool ReferenceModel::try_pay(AccountId id, std::int64_t cost, bool can_overdraw,
   if (paid < cost && (!can_overdraw || overdraft_points > 64 * kActionPoints)) return false;
   charge_actions(id, paid);
   accounts_[id.value].overdraft_points = overdraft_points;
+  return true;
+}
+
+bool ReferenceModel::try_pay_bytes(const RequestBody& request) {
+  const bool is_oracle = std::ranges::count(config_.oracle_keys, request.signer) > 0;
+  if (!is_oracle && config_.get_bridge_threshold() == 1) return true;
+  const std::span<const PublicKey> keys = is_oracle ? config_.oracle_keys : config_.get_bridge_keys();
+  auto& [used_bytes, time_ms] = system_bytes_[{is_oracle, std::ranges::find(keys, request.signer) - keys.begin()}];
+  std::int64_t bytes =
+      std::max<std::int64_t>(0, used_bytes - (256 * static_cast<std::int64_t>(now_ms_ - time_ms))) + 160;
+  for (const Action& action : request.actions) {
+    const auto* update = std::get_if<UpdateOraclePrices>(&action);
+    bytes += 56 + (update != nullptr ? 8 * std::ssize(update->prices) : 0);
+  }
+  if (bytes > 2'048'000) return false;
+  used_bytes = bytes;
+  time_ms = now_ms_;
   return true;
 }
 

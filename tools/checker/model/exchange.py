@@ -16,6 +16,8 @@ Receipt = tuple[bytes | None, list[Event]]
 EVENTS_PER_RECEIPT = 16
 FREE_LIFETIME_S = 20
 MAX_LIFETIME_COST = 256
+SYSTEM_BYTES_PER_MS = 256
+MAX_SYSTEM_BYTES = 2_048_000
 MAX_ENCODED_DESTINATION_BYTES = 128
 ACTIONS_KEPT_BY_NO_OP = 256
 OWNER_ACTIONS = {
@@ -54,6 +56,8 @@ class Exchange(Changes):
         self.request_event_count = 0  # In this block.
         self.executed_ids: set[bytes] = set()  # In this block.
         self.action_count = 0
+        # By whether the key is an oracle's, and its index: the used bytes and their time.
+        self.system_bytes: dict[tuple[bool, int], tuple[int, int]] = {}
         self.is_request_log_congested = False  # At the start of this block.
         self.signer_actions: dict[str, Callable[..., str | None]] = {
             "Deposit": self.deposit_collateral,
@@ -169,10 +173,28 @@ class Exchange(Changes):
             return self.charge_with_overdraft(account, cost, 0 if actions else ACTIONS_KEPT_BY_NO_OP)
         return self.charge_actions(account, cost)
 
+    def pay_for_system_request(self, signer: bytes, actions: list[Action]) -> bool:
+        is_oracle = signer in self.config["oracle_keys"]
+        if not is_oracle and self.bridge_threshold == 1:
+            return True
+        key = is_oracle, (self.config["oracle_keys"] if is_oracle else self.bridge_keys).index(signer)
+        used_bytes, time_ms = self.system_bytes.get(key, (0, 0))
+        price_count = sum(len(fields[1]) for name, fields in actions if name == "UpdateOraclePrices")
+        used_bytes = (
+            max(0, used_bytes - SYSTEM_BYTES_PER_MS * (self.now_ms - time_ms))
+            + 160
+            + 56 * len(actions)
+            + 8 * price_count
+        )
+        if used_bytes <= MAX_SYSTEM_BYTES:
+            self.system_bytes[key] = used_bytes, self.now_ms
+        return used_bytes <= MAX_SYSTEM_BYTES
+
     def execute_request(self, request: Request) -> None:
         _, expiry_ms, nonce, signer, owner, actions = request
         if actions[0][0] in self.signer_actions and all(self.is_system_action(signer, name) for name, _ in actions):
-            self.execute_actions(None, signer, owner, actions)
+            if self.rules_version < 6 or self.pay_for_system_request(signer, actions):
+                self.execute_actions(None, signer, owner, actions)
             return
         if self.rules_version >= 6 and any(map(has_oversized_destination, actions)):
             return
