@@ -57,7 +57,7 @@ void apply_scheduled_update(State& state) {
   load_config(state);
 
   // A higher margin can leave accounts below it, and the mark prices must not move until a pass has restored it.
-  if (state.markets.apply_update(old_contents->config, update))
+  if (state.markets.apply_update(old_contents->config, update, state.globals.get(0)))
     state.globals.mutate(0).pass_cursor = Portfolios::kFirstSlot;
   if (state.config.bridge != old_contents->config.bridge) state.deposit_approvals.clear_approvals();
   if (update.deposit_id_floor) state.deposit_ids.set_floor(*update.deposit_id_floor);

@@ -2,7 +2,7 @@
 
 namespace furrow::exchange {
 
-bool Markets::apply_update(const ExchangeConfig& old_config, const UpdateExchange& update) {
+bool Markets::apply_update(const ExchangeConfig& old_config, const UpdateExchange& update, const Globals& globals) {
   bool has_raised_margin = false;
   for (const MarketUpdate& market_update : update.update_markets) {
     const auto index = static_cast<std::uint16_t>(
@@ -33,6 +33,9 @@ bool Markets::apply_update(const ExchangeConfig& old_config, const UpdateExchang
     for (MarketId id{0}; id < config_->get_end_market(); ++id.value) {
       reports_.move_reports(id, old_config.oracle_keys);
       reported_markets_.insert_id(id);
+      // The price stays valid only if the remaining keys' reports support it.
+      if (globals.has_rules(6) && !update.remove_oracle_keys.empty() && details_.get(id.value).valid_until_ms != 0)
+        details_.mutate(id.value).valid_until_ms = 1;
     }
   }
   return has_raised_margin;

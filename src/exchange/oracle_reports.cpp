@@ -29,10 +29,11 @@ void OracleReports::move_reports(MarketId market, std::span<const PublicKey> old
 }
 
 OracleReports::Agreement OracleReports::update_agreement(MarketId market, Agreement agreement,
-                                                         UnixTimeMs time_ms) const {
+                                                         const Globals& globals) const {
+  constexpr std::int64_t kTolerancePerFirstSpread = 10;
   boost::container::static_vector<OracleReport, kMaxOracleCount> current_reports;
   for (std::size_t index = 0; index < get_oracle_count(); ++index) {
-    if (is_current(get_report(market, index), time_ms)) current_reports.push_back(get_report(market, index));
+    if (is_current(get_report(market, index), globals.time_ms)) current_reports.push_back(get_report(market, index));
   }
   const std::span reports{current_reports.data(), current_reports.size()};
   if (reports.size() < get_majority_count()) return agreement;
@@ -44,6 +45,10 @@ OracleReports::Agreement OracleReports::update_agreement(MarketId market, Agreem
       is_first ? Price{(low_price.value + high_price.value) / 2} : std::clamp(agreement.price, low_price, high_price);
 
   const std::int64_t tolerance = apply_rate(price.value, config_->markets[market.value].oracle_tolerance_ppm);
+  // Until every oracle has reported, either bound can be a faulty oracle's, and no earlier price limits it.
+  if (is_first && globals.has_rules(6) && reports.size() < get_oracle_count() &&
+      kTolerancePerFirstSpread * (high_price.value - low_price.value) > tolerance)
+    return agreement;
   std::ranges::sort(reports, std::greater{}, &OracleReport::publish_time_ms);
   for (std::size_t agreeing_count = 0; const OracleReport& report : reports) {
     if (std::abs(std::int64_t{report.price.value} - price.value) <= tolerance &&

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "exchange/records.h"
 #include "exchange_api/config.h"
 #include "state/table.h"
 
@@ -37,7 +38,7 @@ class OracleReports {
   // Returns false, without a change, if the report is older than the oracle's last one for that market.
   bool add_report(MarketId market, std::size_t oracle_index, Price price, UnixTimeMs publish_time_ms);
   // Moves the price only as far as a majority of the current reports has moved.
-  [[nodiscard]] Agreement update_agreement(MarketId market, Agreement agreement, UnixTimeMs time_ms) const;
+  [[nodiscard]] Agreement update_agreement(MarketId market, Agreement agreement, const Globals& globals) const;
 
   // Follows add_report(), and opens a dispute if the report is far from `agreement`.
   void record_claim(MarketId market, std::size_t oracle_index, const Agreement& agreement, UnixTimeMs time_ms);

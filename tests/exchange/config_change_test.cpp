@@ -234,5 +234,27 @@ TEST_F(ConfigChangeTest, OneKeyOfTheOraclesOrOfAThresholdBridgeAddsBoundedHistor
   EXPECT_EQ(count_executed({.signer = other_bridge_key, .actions = deposits.actions}), 141);
 }
 
+TEST_F(ConfigChangeTest, FirstPriceNeedsCloseReportsOrThoseOfAllOracles) {
+  config_.is_initial_price_tradable = false;
+  start_with_dollars({1});
+  add_oracle_prices({110'000, 100'000});
+  add_oracle_prices({100'400, 100'000}, 1);
+  execute_block();
+  EXPECT_EQ(get_market(0).status, MarketStatus::stale);
+  EXPECT_EQ(get_market(1).oracle_price, Price{100'200});
+  add_oracle_prices({110'000, 100'000, 101'000});
+  execute_block();
+  EXPECT_EQ(get_market(0).oracle_price, Price{101'000});
+}
+
+TEST_F(ConfigChangeTest, PriceThatOnlyRemovedOraclesSupportIsStaleAtOnce) {
+  start_with_dollars({1});
+  add_oracle_prices({kMarkPrice, kMarkPrice});
+  add_oracle_prices({kMarkPrice, kMarkPrice, kMarkPrice}, 1);
+  execute_update({.add_oracle_keys = {make_key(1ULL << 44U)}, .remove_oracle_keys = {kOracleKeys[0]}});
+  EXPECT_EQ(get_market(0).status, MarketStatus::stale);
+  EXPECT_EQ(get_market(1).status, MarketStatus::active);
+}
+
 }  // namespace
 }  // namespace furrow::exchange

@@ -19,6 +19,7 @@ void ReferenceModel::apply_change(const UpdateExchange& update) {
     const std::size_t index = market.info.market.value;
     const MarketConfig& config = config_.markets[index];
     for (const PublicKey& key : update.remove_oracle_keys) market.oracles.erase(key);
+    if (rules_version_ >= 6 && !update.remove_oracle_keys.empty() && market.valid_until_ms) market.valid_until_ms = 0;
     market.has_new_report |= !update.add_oracle_keys.empty() || !update.remove_oracle_keys.empty();
     const auto entry = std::ranges::find(update.update_markets, config.symbol, &MarketUpdate::symbol);
     if (entry == update.update_markets.end()) continue;

@@ -34,11 +34,13 @@ void ReferenceModel::evaluate_reports(ModelMarket& market) const {
   const std::int64_t high = reports[majority - 1].first;
   const std::int64_t price =
       market.valid_until_ms ? std::clamp<std::int64_t>(market.info.oracle_price.value, low, high) : (low + high) / 2;
+  const Integer tolerance = apply_rate(price, config_.markets[market.info.market.value].oracle_tolerance_ppm);
+  if (rules_version_ >= 6 && !market.valid_until_ms && reports.size() < config_.oracle_keys.size() &&
+      10 * (high - low) > tolerance)
+    return;
   std::multiset<UnixTimeMs, std::greater<>> ends_ms;
   for (const auto& [reported_price, end_ms] : reports) {
-    if (std::abs(reported_price - price) <=
-        apply_rate(price, config_.markets[market.info.market.value].oracle_tolerance_ppm))
-      ends_ms.insert(end_ms);
+    if (std::abs(reported_price - price) <= tolerance) ends_ms.insert(end_ms);
   }
   if (ends_ms.size() < majority && !market.valid_until_ms) return;
   market.info.oracle_price = {static_cast<std::uint32_t>(price)};

@@ -83,7 +83,7 @@ class OraclePrices:
             if (reports := self.reports[market]).has_new_report:
                 reports.has_new_report = False
                 self.prices[market] = (
-                    reports.update_price(self.prices[market], time_ms)
+                    reports.update_price(self.prices[market], time_ms, self.oracle_count, rules_version)
                     if rules_version > 4
                     else update_earlier_price(reports, self.prices[market], time_ms, rules_version <= 3)
                 )

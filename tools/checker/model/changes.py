@@ -33,6 +33,8 @@ class Changes(Leverage, Liquidation):
             self.config["oracle_keys"] = update_keys(self.config["oracle_keys"], update, "oracle")
             for market in self.markets:
                 market.reports.replace_oracles(len(self.config["oracle_keys"]), update["remove_oracle_keys"])
+                if self.rules_version >= 6 and update["remove_oracle_keys"] and market.reports.valid_until_ms:
+                    market.reports.valid_until_ms = -1
         bridge = update_keys(self.bridge_keys, update, "bridge"), update["bridge_threshold"] or self.bridge_threshold
         if bridge != (self.bridge_keys, self.bridge_threshold):
             (self.bridge_keys, self.bridge_threshold), self.deposit_approvals = bridge, {}

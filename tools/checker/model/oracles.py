@@ -65,7 +65,7 @@ class Reports:
             oracle.start_ms = oracle.claim_ms = now_ms
             oracle.claimed_price, oracle.disputed_price = price, oracle_price
 
-    def update_price(self, old_price: int, now_ms: int) -> int:
+    def update_price(self, old_price: int, now_ms: int, oracle_count: int, rules_version: int) -> int:
         reports = [oracle for oracle in self.oracles.values() if oracle.publish_ms + self.max_age_ms >= now_ms]
         if len(reports) < self.majority:
             return old_price
@@ -73,6 +73,13 @@ class Reports:
         low, high = prices[-self.majority], prices[self.majority - 1]
         price = min(max(old_price, low), high) if self.valid_until_ms else (low + high) // 2
         tolerance = apply_rate(price, self.tolerance_ppm)
+        if (
+            rules_version >= 6
+            and not self.valid_until_ms
+            and len(reports) < oracle_count
+            and 10 * (high - low) > tolerance
+        ):
+            return old_price
         times_ms = sorted(report.publish_ms for report in reports if abs(report.price - price) <= tolerance)
         if len(times_ms) >= self.majority:
             self.valid_until_ms = times_ms[-self.majority] + self.max_age_ms

@@ -79,7 +79,8 @@ class Prices(Matching):
         reports = market.reports
         if reports.has_new_report:
             reports.has_new_report = False
-            market.set_oracle_price(reports.update_price(old_oracle, self.now_ms))
+            oracle_count = len(self.config["oracle_keys"])
+            market.set_oracle_price(reports.update_price(old_oracle, self.now_ms, oracle_count, self.rules_version))
             if reports.valid_until_ms:
                 market.is_disputed = reports.update_disputes(old_oracle, market.oracle, self.now_ms)
         if reports.valid_until_ms:
