@@ -12,7 +12,7 @@ The requests of the oracles and the bridge need no account, and so had no allowa
 
 ## Fix
 
-In rules version 6, each such key has a token bucket of 256 kB a second, with a burst of 8 s. A gateway refuses the excess as `rate_limited`, and execution skips it. A bridge with one key is trusted, and has no limit.
+In rules version 6, each such key has a token bucket of 256 kB a second, with a burst of 8 s. Execution skips the excess. A gateway refuses a request as `rate_limited` from half of the bucket on: at the whole, four gateways admitted the same remainder, and the skipped requests stayed undecided until they expired. A bridge with one key is trusted, and has no limit.
 
 Refusing only invalid updates would not help, because valid ones are as large. A limit at each gateway would allow 100 times as much on 100 validators.
 
@@ -20,4 +20,4 @@ Refusing only invalid updates would not help, because valid ones are as large. A
 
 `ConfigChangeTest.OneKeyOfTheOraclesOrOfAThresholdBridgeAddsBoundedHistory`.
 
-A faulty key can still write 22 GB a day. An honest one can send about 75 reports of 400 markets, or 1,100 single prices or deposits, a second.
+A faulty key can still write 22 GB a day. An honest one can send about 75 reports of 400 markets, 1,700 single prices or 1,400 single deposits a second.

@@ -99,10 +99,10 @@ bool ReferenceModel::try_pay_bytes(const RequestBody& request) {
   const std::span<const PublicKey> keys = is_oracle ? config_.oracle_keys : config_.get_bridge_keys();
   auto& [used_bytes, time_ms] = system_bytes_[{is_oracle, std::ranges::find(keys, request.signer) - keys.begin()}];
   std::int64_t bytes =
-      std::max<std::int64_t>(0, used_bytes - (256 * static_cast<std::int64_t>(now_ms_ - time_ms))) + 160;
+      std::max<std::int64_t>(0, used_bytes - (256 * static_cast<std::int64_t>(now_ms_ - time_ms))) + 128;
   for (const Action& action : request.actions) {
     const auto* update = std::get_if<UpdateOraclePrices>(&action);
-    bytes += 56 + (update != nullptr ? 8 * std::ssize(update->prices) : 0);
+    bytes += update != nullptr ? 8 + (8 * std::ssize(update->prices)) : 56;
   }
   if (bytes > 2'048'000) return false;
   used_bytes = bytes;

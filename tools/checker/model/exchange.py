@@ -179,13 +179,8 @@ class Exchange(Changes):
             return True
         key = is_oracle, (self.config["oracle_keys"] if is_oracle else self.bridge_keys).index(signer)
         used_bytes, time_ms = self.system_bytes.get(key, (0, 0))
-        price_count = sum(len(fields[1]) for name, fields in actions if name == "UpdateOraclePrices")
-        used_bytes = (
-            max(0, used_bytes - SYSTEM_BYTES_PER_MS * (self.now_ms - time_ms))
-            + 160
-            + 56 * len(actions)
-            + 8 * price_count
-        )
+        used_bytes = max(0, used_bytes - SYSTEM_BYTES_PER_MS * (self.now_ms - time_ms)) + 128
+        used_bytes += sum(8 + 8 * len(fields[1]) if name == "UpdateOraclePrices" else 56 for name, fields in actions)
         if used_bytes <= MAX_SYSTEM_BYTES:
             self.system_bytes[key] = used_bytes, self.now_ms
         return used_bytes <= MAX_SYSTEM_BYTES
