@@ -40,8 +40,11 @@ class WorkTest : public DefaultRulesTest {
   }
 
   void add_prices(const std::vector<std::uint32_t>& prices) {
+    UpdateOraclePrices update{block_.time_ms};
     for (std::uint16_t market = 0; market < kMarketCount; ++market)
-      add_oracle_prices({prices[market], prices[market]}, market);
+      update.prices.push_back({{market}, {prices[market]}});
+    for (const std::size_t oracle : {0, 1})
+      block_.system_requests.push_back({.signer = kOracleKeys[oracle], .actions = {update}});
   }
 
   // Executes a block, and checks the bounds that hold without actions of traders.
@@ -55,13 +58,15 @@ class WorkTest : public DefaultRulesTest {
     const std::size_t market_event_count =
         select_events<MarkPriceUpdated>(work.events).size() + select_events<MarketStatusChanged>(work.events).size();
     EXPECT_LE(market_event_count, 2 * kMarketCount);
+    std::size_t price_count = 0;
+    for (const RequestBody& request : block_.system_requests) price_count += get_request_cost(request) - 1;
     const std::size_t liquidation_count = select_events<AccountLiquidated>(work.events).size();
     const std::size_t cancel_count = select_events<OrderCancelled>(work.events).size();
     EXPECT_LE(liquidation_count, kDeleveragingBudget + 1);
     EXPECT_LE(cancel_count, kCancelBudget);
     EXPECT_EQ(work.events.size(),
               market_event_count + block_.system_requests.size() + (2 * liquidation_count) + cancel_count);
-    EXPECT_LE(work.counts.market_count, kSampleCount + block_.system_requests.size() + market_event_count);
+    EXPECT_LE(work.counts.market_count, kSampleCount + price_count + market_event_count);
     EXPECT_LE(work.counts.level_count, 1'000 * kSampleCount);
     EXPECT_LE(work.counts.portfolio_count, kVisitBudget);
     // A liquidation values the positions and then selects one.
