@@ -23,6 +23,11 @@ export class UnavailableError extends FurrowError {
   override name = "UnavailableError";
 }
 
+/** The endpoints lack a block that the answer needs. Only a node with more history can give it. */
+export class HistoryUnavailableError extends UnavailableError {
+  override name = "HistoryUnavailableError";
+}
+
 export class ClientClosedError extends FurrowError {
   override name = "ClientClosedError";
 }

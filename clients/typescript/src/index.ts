@@ -12,6 +12,7 @@ export {
   ClientClosedError,
   describeError,
   FurrowError,
+  HistoryUnavailableError,
   InvalidInputError,
   ProofError,
   ProtocolError,

@@ -1,9 +1,15 @@
 import { getMaxFaultyCount } from "../chain/validator-set.js";
 import type { BlockStamp, ProofVerifier } from "../chain/verifier.js";
-import { describeError, describeValue, InvalidInputError, UnavailableError } from "../errors.js";
+import {
+  describeError,
+  describeValue,
+  HistoryUnavailableError,
+  InvalidInputError,
+  UnavailableError,
+} from "../errors.js";
 import type { Settings } from "../settings.js";
 import { addAbortListener, createChildController } from "./abort.js";
-import { chunkListeners } from "./http.js";
+import { chunkListeners, RefusalError } from "./http.js";
 
 /** The minimum interval between two attempts at one endpoint, and the wait before further endpoints are asked. */
 export const RETRY_DELAY_MS = 250;
@@ -89,6 +95,8 @@ export class Endpoints {
    * third of silent endpoints costs a logarithmic time. Copies would slow down an answer that is arriving, so such
    * answers get half of `failoverTimeoutMs` for each concurrent attempt first. The signal of each attempt but the
    * successful one is aborted.
+   *
+   * Once every endpoint has failed, and a correct one lacks the history, it throws HistoryUnavailableError.
    */
   async runHedged<T>(attempt: (url: string, signal: AbortSignal) => Promise<T>, signal?: AbortSignal): Promise<T> {
     const { queryTimeoutMs, failoverTimeoutMs } = this.settings;
@@ -96,6 +104,7 @@ export class Endpoints {
     const running = new Map<string, { controller: AbortController; deadlineMs: number }>();
     const attemptCounts = new Map<string, number>();
     const recentlyFailed = new Set<string>();
+    const [failedUrls, urlsWithoutHistory] = [new Set<string>(), new Set<string>()];
     const deadlineMs = performance.now() + queryTimeoutMs;
     let concurrency = 1;
     let isReceiving = false;
@@ -124,7 +133,12 @@ export class Endpoints {
         isReceiving &&= running.size > 0;
         recentlyFailed.add(url);
         this.recordFailure(url, error);
-        startAttempts();
+        failedUrls.add(url);
+        if (error instanceof RefusalError && error.code === "history_unavailable") urlsWithoutHistory.add(url);
+        const isGapConfirmed = urlsWithoutHistory.size >= Math.min(this.confirmationCount, this.urls.length);
+        if (isGapConfirmed && failedUrls.size === this.urls.length)
+          scope.abort(new HistoryUnavailableError(`no endpoint has served this history; ${this.describeFailures()}`));
+        else startAttempts();
       }
     };
     const startAttempts = () => {
