@@ -5,8 +5,9 @@ import shutil
 
 import pytest
 
-from localnet import REPOSITORY_DIRECTORY, TIMEOUT_S, run_command
+from localnet import REPOSITORY_DIRECTORY, TIMEOUT_S, run_command, wait_until
 from python_client_support import list_endpoints
+from test_python_pruning import SETTINGS, is_pruned, restart_validators
 
 PACKAGE_DIRECTORY = REPOSITORY_DIRECTORY / "clients/typescript"
 TRADING_SCRIPT = """
@@ -54,6 +55,7 @@ def test_lock_file_names_no_registry():
         ("failover", "localnet"),
         ("epochs", "localnet"),
         ("subaccounts", "localnet"),
+        ("ccxt-conventions", "localnet"),
         *(
             (name, "shared_localnet")
             for name in ("trading", "market-data", "ccxt", "triggers", "false-endpoint", "cancels")
@@ -63,6 +65,25 @@ def test_lock_file_names_no_registry():
 def test_localnet_tests_pass(name, fixture_name, request, monkeypatch):
     monkeypatch.setenv("FURROW_LOCALNET", str(request.getfixturevalue(fixture_name).directory))
     run_command("node", "--test-reporter=spec", PACKAGE_DIRECTORY / f"test/localnet/{name}.test.js")
+
+
+def test_ccxt_class_reads_the_retained_history(start_localnet, monkeypatch):
+    localnet = start_localnet(*(f"--set={setting}" for setting in SETTINGS))
+    maker_file, taker_file = (localnet.create_funded_key(name) for name in ("maker", "pruned"))
+    for key_file, side in (maker_file, "sell"), (taker_file, "buy"):
+        localnet.run_client(
+            "order", "place", "--key", key_file, "--market", 0, "--side", side, "--price", 1000, "--quantity", 1
+        )
+    height = max(validator.get_committed_height() for validator in localnet.validators)
+    for validator in localnet.validators:
+        validator.command.append("--set=storage.retention_age_s=1")
+    restart_validators(localnet)
+    wait_until(lambda: all(is_pruned(node, height + 2) for node in localnet.validators), f"height {height} is pruned")
+    for validator in localnet.validators:
+        validator.command.pop()
+    restart_validators(localnet)
+    monkeypatch.setenv("FURROW_LOCALNET", str(localnet.directory))
+    run_command("node", "--test-reporter=spec", PACKAGE_DIRECTORY / "test/localnet/ccxt-pruning.test.js")
 
 
 def test_example_runs_on_the_installed_package(project_directory, shared_localnet, key_file):

@@ -75,7 +75,8 @@ export class Client {
   /** The default account of queries and streams. */
   readonly owner: Uint8Array | undefined;
   private readonly controller = new AbortController();
-  private readonly endpoints: Endpoints;
+  /** For the ccxt class only. */
+  readonly endpoints: Endpoints;
   private readonly lastIsolatedCalls = new Map<number, Promise<unknown>>();
   private marketList: { epoch?: Epoch; markets: readonly Market[] } = { markets: [] };
   private readonly submitter: Submitter | undefined;

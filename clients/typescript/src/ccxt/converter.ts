@@ -1,6 +1,6 @@
 /** Converts the client's results to ccxt's unified structures. */
 
-import type * as ccxt from "ccxt";
+import * as ccxt from "ccxt";
 import type { Client } from "../client.js";
 import { bytesToHex } from "../encoding/bytes.js";
 import type { Candle, Fill, TriggerOrderInfo } from "../encoding/records.js";
@@ -25,6 +25,7 @@ const LEDGER_TYPES: Record<string, string> = {
   entry_fee: "fee",
 };
 const PARTS_PER_MILLION = 1_000_000;
+const MICROS_PER_COIN = 1_000_000;
 
 /** What the sources of an order have in common. */
 export type OrderFields = Pick<
@@ -47,6 +48,9 @@ export function makeInfo(value: object): ccxt.Dict {
 }
 
 export class Converter {
+  /** By market index. */
+  private readonly bases: string[] = [];
+
   /** `code` names the collateral. */
   constructor(
     private readonly exchange: ccxt.Exchange,
@@ -54,9 +58,13 @@ export class Converter {
     readonly code: string,
   ) {}
 
+  checkCurrency(code: string): void {
+    if (code !== this.code) throw new ccxt.BadRequest(`furrow: the only currency is ${this.code}, got ${code}`);
+  }
+
   convertMarket({ market: index, status, delistingTimeMs }: MarketState): ccxt.Market {
     const { config, price, quantity, symbol: id } = this.client.getMarket(index);
-    const currencies = { base: getBase(id), quote: this.code, settle: this.code };
+    const currencies = { base: this.getBase(index), quote: this.code, settle: this.code };
     return this.exchange.safeMarketStructure({
       ...{
         id,
@@ -74,23 +82,22 @@ export class Converter {
       limits: {
         amount: { min: convertUnits(quantity, 1) },
         price: { min: convertUnits(price, 1) },
-        cost: {},
+        cost: { min: Number(this.getMinNotionalMicros()) / MICROS_PER_COIN },
         leverage: { min: 1, max: PARTS_PER_MILLION / config.initialMarginPpm },
       },
       info: makeInfo({ ...config, status }),
     });
   }
 
-  convertTicker(ticker: Ticker): ccxt.Ticker {
+  /** Unless `isComplete`, the node lacks a part of the last 24 hours, whose figures are then undefined. */
+  convertTicker(ticker: Ticker, isComplete: boolean): ccxt.Ticker {
     const { price, quantity } = this.client.getMarket(ticker.market);
     const prices = {
       bid: ticker.bestBid?.price,
       ask: ticker.bestAsk?.price,
       last: ticker.lastPrice,
       close: ticker.lastPrice,
-      open: ticker.open24h,
-      high: ticker.high24h,
-      low: ticker.low24h,
+      ...(isComplete ? { open: ticker.open24h, high: ticker.high24h, low: ticker.low24h } : {}),
       markPrice: ticker.markPrice,
       indexPrice: ticker.oraclePrice,
     };
@@ -99,8 +106,8 @@ export class Converter {
       symbol: this.getSymbol(ticker.market),
       bidVolume: convertUnits(quantity, ticker.bestBid?.quantity),
       askVolume: convertUnits(quantity, ticker.bestAsk?.quantity),
-      baseVolume: convertUnits(quantity, ticker.volume24h),
-      quoteVolume: this.convertAmount(ticker.notional24h),
+      baseVolume: isComplete ? convertUnits(quantity, ticker.volume24h) : undefined,
+      quoteVolume: isComplete ? this.convertAmount(ticker.notional24h) : undefined,
       info: makeInfo(ticker),
     });
   }
@@ -120,7 +127,7 @@ export class Converter {
     };
   }
 
-  convertBook(market: Market, book: Book, depth: number | undefined): ccxt.OrderBook {
+  convertBook(market: Market, book: Book, depth: number): ccxt.OrderBook {
     const convertLevels = (levels: Book["bids"]) =>
       levels
         .slice(0, depth)
@@ -177,13 +184,18 @@ export class Converter {
     });
   }
 
-  convertPosition(position: Position, account: Account): ccxt.Position {
+  /** With `isIsolated`, `account` is the position's subaccount. */
+  convertPosition(position: Position, account: Account, isIsolated: boolean): ccxt.Position {
     const market = this.client.getMarket(position.market);
     const { price, quantity, config } = market;
     const value = position.entryNotional + position.unrealizedProfit;
-    return {
+    const leverageLimit = account.leverageLimits.find((limit) => limit.market === position.market)?.maxLeverage;
+    return this.exchange.safePosition({
       ...this.convertTime(account.timeMs),
-      ...{ symbol: this.getSymbol(position.market), contractSize: 1, marginMode: "cross", hedged: false },
+      ...{ symbol: this.getSymbol(position.market), contractSize: 1, hedged: false },
+      marginMode: isIsolated ? "isolated" : "cross",
+      collateral: isIsolated ? this.convertAmount(account.equity) : undefined,
+      leverage: Math.min(PARTS_PER_MILLION / config.initialMarginPpm, leverageLimit ?? Infinity),
       side: position.size > 0n ? "long" : "short",
       contracts: convertUnits(quantity, getMagnitude(position.size)),
       notional: this.convertAmount(getMagnitude(value)),
@@ -193,17 +205,19 @@ export class Converter {
       unrealizedPnl: this.convertAmount(position.unrealizedProfit),
       initialMarginPercentage: market.computeInitialMarginRate(account.leverageLimits),
       maintenanceMarginPercentage: config.maintenanceMarginPpm / PARTS_PER_MILLION,
+      maintenanceMargin: isIsolated ? this.convertAmount(account.maintenanceMargin) : undefined,
       info: makeInfo(position),
-    };
+    });
   }
 
   /** An order's `id` is its client order id, which a replacement and the firing of a trigger order keep. */
   convertOrder(order: OrderFields, fields: Partial<ccxt.Order> = {}): ccxt.Order {
     const { price, quantity } = this.client.getMarket(order.market);
     const { filledQuantity: filled, restingQuantity: resting, cancelledQuantity: cancelled } = order;
+    // A reduction keeps the order's row in the history, and so its `originalQuantity`.
+    const isRemainderUnknown = order.status === "cancelled" && (cancelled ?? null) === null;
     const amount =
-      order.originalQuantity ??
-      (filled === null || (cancelled === null && resting === 0n) ? null : filled + resting + (cancelled ?? 0n));
+      filled === null || isRemainderUnknown ? (order.originalQuantity ?? null) : filled + resting + (cancelled ?? 0n);
     const isFilled = order.status === undefined ? filled === amount : order.status === "filled";
     const timeInForce = order.isPostOnly ? "post_only" : order.timeInForce;
     return this.finishOrder(order, {
@@ -280,10 +294,25 @@ export class Converter {
   }
 
   private getSymbol(index: number): string {
-    return `${getBase(this.client.getMarket(index).symbol)}/${this.code}:${this.code}`;
+    return `${this.getBase(index)}/${this.code}:${this.code}`;
   }
-}
 
-function getBase(marketId: string): string {
-  return marketId.replace(/-PERP$/, "");
+  /** A listing never changes an earlier market's base, so one whose base is taken gets its index as a suffix. */
+  private getBase(index: number): string {
+    while (this.bases.length <= index) {
+      const market = this.client.getMarket(this.bases.length);
+      let base = market.symbol.replace(/-PERP$/, "");
+      while (this.bases.includes(base)) base += `-${market.index}`;
+      this.bases.push(base);
+    }
+    return this.bases[index] ?? "";
+  }
+
+  /** docs/upgrading.md gives the value on a chain whose genesis predates the parameter. */
+  private getMinNotionalMicros(): bigint {
+    const { resourcePrices, isInitialPriceTradable } = this.client.epoch.config.exchange;
+    return (
+      resourcePrices.minNotionalMicros ?? (isInitialPriceTradable ? 0n : (resourcePrices.dustNotionalMicros ?? 0n))
+    );
+  }
 }

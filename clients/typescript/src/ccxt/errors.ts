@@ -2,7 +2,7 @@
 
 import * as ccxt from "ccxt";
 import type { ErrorCode, RejectReason } from "../encoding/records.js";
-import { ClientClosedError, FurrowError, InvalidInputError } from "../errors.js";
+import { ClientClosedError, FurrowError, HistoryUnavailableError, InvalidInputError } from "../errors.js";
 import { ActionRejectedError } from "../market-orders.js";
 import { OutcomeUnknownError, RequestFailedError } from "../requests/outcomes.js";
 
@@ -33,6 +33,8 @@ function selectErrorClass(error: FurrowError): ErrorClass {
     return ERROR_CLASSES[error.refusal.code] ?? ccxt.ExchangeNotAvailable;
   // By ccxt's convention, only a RequestTimeout leaves the outcome open.
   if (error instanceof OutcomeUnknownError) return ccxt.RequestTimeout;
+  // A program retries an ExchangeNotAvailable, and pruned blocks do not return.
+  if (error instanceof HistoryUnavailableError) return ccxt.OperationRejected;
   if (error instanceof InvalidInputError) return ccxt.BadRequest;
   return error instanceof ClientClosedError ? ccxt.ExchangeClosedByUser : ccxt.ExchangeNotAvailable;
 }

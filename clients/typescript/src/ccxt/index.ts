@@ -3,16 +3,31 @@
 import * as ccxt from "ccxt";
 import { parseDestination } from "../destination.js";
 import { bytesToHex } from "../encoding/bytes.js";
-import type { Action, Side } from "../encoding/records.js";
-import { ActionRejectedError, checkResult } from "../market-orders.js";
-import { CANDLE_INTERVALS } from "../queries/unverified.js";
+import type { Action, Fill, RejectReason, Side } from "../encoding/records.js";
+import type { Market } from "../market.js";
+import { ActionRejectedError } from "../market-orders.js";
+import { HistoryUnavailableError } from "../errors.js";
+import { CANDLE_INTERVALS, type OrderStatus } from "../queries/unverified.js";
 import type { Result } from "../requests/outcomes.js";
-import { makeInfo } from "./converter.js";
-import { checkNumber, makeOrderAction, type OrderParameters, parseOrderId, rejectParameters } from "./order-actions.js";
-import { type Context, ExchangeQueries } from "./queries.js";
+import {
+  checkBoolean,
+  checkNumber,
+  isAbsent,
+  type OrderIdParameters,
+  parseMilliseconds,
+  parseParameters,
+  rejectParameters,
+  selectOrderId,
+} from "./arguments.js";
+import type { Context } from "./connection.js";
+import { makeInfo, type OrderFields } from "./converter.js";
+import { makeOrderAction, type OrderParameters } from "./order-actions.js";
+import { fetchOpenOrders } from "./order-lookup.js";
+import { ExchangeQueries, type TriggerParameters } from "./queries.js";
 
 /** ccxt's TICK_SIZE, which it does not export. */
 const TICK_SIZE_PRECISION_MODE = 4;
+const DEFAULT_TIMEOUT_MS = 30_000;
 const CAPABILITIES =
   `swap cancelAllOrders cancelAllOrdersAfter cancelOrder closePosition createLimitOrder createMarketOrder createOrder
   createOrderWithTakeProfitAndStopLoss createPostOnlyOrder createReduceOnlyOrder createStopLossOrder createTakeProfitOrder
@@ -20,33 +35,114 @@ const CAPABILITIES =
   fetchMyTrades fetchOHLCV fetchOpenOrders fetchOrder fetchOrderBook fetchOrders fetchPositions fetchTicker fetchTickers
   fetchTrades setLeverage withdraw`.split(/\s+/);
 
-/** Returns the order that a request of one action has placed, replaced or cancelled. */
-function convertResult({ converter }: Context, result: Result, fields: Partial<ccxt.Order> = {}): ccxt.Order {
-  const { events, timeMs } = checkResult(result);
+/**
+ * Returns the order that a request of one action has placed, replaced or cancelled. `fields` are what its events lack,
+ * and `previous` is the order's status before a replacement.
+ */
+function convertResult(
+  { converter, orders: cache }: Context,
+  result: Result,
+  fields: Partial<OrderFields> = {},
+  previous?: OrderStatus,
+): ccxt.Order {
+  const { events, timeMs } = result;
+  cache.recordResult(result);
   const fills = events.filter((event) => event.type === "fill");
+  const sumFills = (getValue: (fill: Fill) => bigint) => fills.reduce((sum, fill) => sum + getValue(fill), 0n);
   const cancelledQuantity = events.find((event) => event.type === "remainder_cancelled")?.cancelledQuantity;
   for (const event of events) {
     if (!("actionIndex" in event) || event.actionIndex !== 0) continue;
-    if (event.type === "trigger_order_placed") return converter.convertTriggerOrder(event.order, "open", timeMs);
-    if (event.type === "trigger_order_cancelled") return converter.convertTriggerOrder(event.order, "canceled");
+    if (event.type === "trigger_order_placed" || event.type === "trigger_order_cancelled") {
+      const status = event.type === "trigger_order_placed" ? "open" : "canceled";
+      return converter.convertTriggerOrder(event.order, status, cache.triggerTimesMs.get(event.order.triggerId));
+    }
+    if (event.type !== "order_cancelled" && event.type !== "order_placed" && event.type !== "order_replaced") continue;
+    const order = { ...fields, ...event, createdTimeMs: cache.orderTimesMs.get(event.orderId) ?? undefined };
     if (event.type === "order_cancelled")
-      return converter.convertOrder({ ...event, filledQuantity: null, restingQuantity: 0n, status: "cancelled" });
-    if (event.type === "order_replaced") return converter.convertOrder({ ...event, cancelledQuantity });
-    if (event.type !== "order_placed") continue;
-    const filledNotional = fills.reduce((sum, fill) => sum + fill.quantity * BigInt(fill.price), 0n);
+      return converter.convertOrder({ ...order, filledQuantity: null, restingQuantity: 0n, status: "cancelled" });
+    const { filledQuantity, restingQuantity } = event;
+    const earlierQuantity = filledQuantity - sumFills((fill) => fill.quantity);
+    // The order can have filled further since the query of `previous`.
+    const knownNotional = previous?.filledQuantity === earlierQuantity ? previous.filledNotional : null;
+    const earlierNotional = earlierQuantity === 0n ? 0n : knownNotional;
+    const filledNotional =
+      earlierNotional === null ? null : earlierNotional + sumFills((fill) => fill.quantity * BigInt(fill.price));
+    const fee = { currency: converter.code, cost: converter.convertAmount(sumFills((fill) => fill.taker.fee)) };
     return converter.convertOrder(
-      { ...event, cancelledQuantity, filledNotional, createdTimeMs: timeMs },
+      { ...order, filledQuantity, restingQuantity, cancelledQuantity, filledNotional },
       {
         trades: fills.map((fill) => converter.convertTrade(fill, timeMs, event.account.id)),
-        fee: {
-          currency: converter.code,
-          cost: converter.convertAmount(fills.reduce((sum, fill) => sum + fill.taker.fee, 0n)),
-        },
-        ...fields,
+        ...(earlierQuantity === 0n ? { fee, fees: [fee] } : {}),
       },
     );
   }
   throw new ccxt.OrderNotFound("furrow: the account has no open order with this id");
+}
+
+function isRejection(error: unknown, reason: RejectReason): boolean {
+  return error instanceof ActionRejectedError && error.reason === reason;
+}
+
+async function cancelByClientOrderId(context: Context, clientOrderId: bigint, isTrigger: boolean): Promise<ccxt.Order> {
+  try {
+    const type = isTrigger ? "cancel_trigger_order" : "cancel_order";
+    return convertResult(context, await context.executeAction({ type, clientOrderId }));
+  } catch (error) {
+    if (!isTrigger && isRejection(error, "is_trigger_order"))
+      return cancelByClientOrderId(context, clientOrderId, true);
+    throw error;
+  }
+}
+
+/**
+ * No cancel action names a market. A query would delay the cancel, so it precedes only that of an order which this
+ * instance has neither placed nor listed.
+ */
+async function cancelInMarket(
+  context: Context,
+  clientOrderId: bigint,
+  market: Market,
+  isTrigger: boolean,
+): Promise<ccxt.Order> {
+  const { marketsByRandomId, restingOrders } = context.orders;
+  if (marketsByRandomId.get(clientOrderId) === market.index)
+    return cancelByClientOrderId(context, clientOrderId, isTrigger);
+  const knownOrder = restingOrders.get(clientOrderId);
+  restingOrders.delete(clientOrderId);
+  let rejection: unknown;
+  if (knownOrder?.market === market.index) {
+    try {
+      const action = { type: "cancel_order_by_id", orderId: knownOrder.orderId } as const;
+      return convertResult(context, await context.executeAction(action));
+    } catch (error) {
+      if (!isRejection(error, "unknown_order")) throw error;
+      rejection = error; // The order has ended, or another program has replaced it.
+    }
+  }
+  const { orders, triggerOrders } = await fetchOpenOrders(context);
+  const order = [...orders, ...triggerOrders].find((other) => other.clientOrderId === clientOrderId);
+  if (!order && rejection instanceof Error) throw rejection;
+  if (order && order.market !== market.index)
+    throw new ccxt.InvalidOrder(`furrow: the open order ${clientOrderId} is not in ${market.symbol}`);
+  // An order that is not open can still be in flight, and the cancel then follows it.
+  return cancelByClientOrderId(context, clientOrderId, isTrigger || (order !== undefined && "triggerId" in order));
+}
+
+/** Returns the status of a resting order, or throws the cause for which `editOrder` cannot change it. */
+async function fetchEditableOrder(context: Context, clientOrderId: bigint): Promise<OrderStatus> {
+  const order = await context.client.fetchOrderStatus(clientOrderId).catch((error: unknown) => {
+    if (error instanceof HistoryUnavailableError) return null;
+    throw error;
+  });
+  if (order?.status === "open") return order;
+  const { orders, triggerOrders } = await fetchOpenOrders(context);
+  const hasId = (other: { clientOrderId: bigint }) => other.clientOrderId === clientOrderId;
+  if (triggerOrders.some(hasId))
+    throw new ccxt.NotSupported(
+      `furrow: order ${clientOrderId} is a waiting trigger order; cancel it and create another`,
+    );
+  if (orders.some(hasId)) throw new ccxt.OperationFailed(`furrow: order ${clientOrderId} has just changed; retry`);
+  throw new ccxt.OrderNotFound(`furrow: the account has no open order ${clientOrderId}`);
 }
 
 export class furrow extends ExchangeQueries {
@@ -55,6 +151,7 @@ export class furrow extends ExchangeQueries {
       id: "furrow",
       name: "Furrow",
       dex: true,
+      timeout: DEFAULT_TIMEOUT_MS,
       has: { fetchCurrencies: false, ...Object.fromEntries(CAPABILITIES.map((name) => [name, true])) },
       timeframes: Object.fromEntries(CANDLE_INTERVALS.map((interval) => [interval, interval])),
       precisionMode: TICK_SIZE_PRECISION_MODE,
@@ -69,23 +166,9 @@ export class furrow extends ExchangeQueries {
     side: string,
     amount: number,
     price?: ccxt.Num,
-    params: OrderParameters = {},
+    params?: OrderParameters,
   ): Promise<ccxt.Order> {
-    return this.runCall(async (context) => {
-      const { client } = context;
-      const formatPrice = (value: number | string) => this.priceToPrecision(symbol, checkNumber("price", value)) ?? "";
-      const request = {
-        market: this.getMarket(client, symbol),
-        type,
-        side,
-        price,
-        formatPrice,
-        quantity: this.amountToPrecision(symbol, checkNumber("amount", amount)) ?? "",
-      };
-      return convertResult(context, await client.executeActions(await makeOrderAction(client, request, params)), {
-        type,
-      });
-    });
+    return this.runCall((context) => this.placeOrder(context, symbol, type, side, amount, price, params));
   }
 
   /** `amount` is the order's new total. The side and the market cannot change. */
@@ -96,88 +179,107 @@ export class furrow extends ExchangeQueries {
     side: string,
     amount?: ccxt.Num,
     price?: ccxt.Num,
-    params: object = {},
+    params?: OrderIdParameters,
   ): Promise<ccxt.Order> {
     return this.runCall(async (context) => {
-      rejectParameters(params);
-      if (type !== "limit" || amount === undefined || price === undefined)
+      const clientOrderId = selectOrderId(id, params);
+      if (type !== "limit" || isAbsent(amount) || isAbsent(price))
         throw new ccxt.ArgumentsRequired('furrow: editOrder needs the type "limit", an amount and a price');
-      const market = this.getMarket(context.client, symbol);
+      const market = await this.resolveMarket(context, symbol);
       const action = market.makeReplacement(
-        parseOrderId(id),
+        clientOrderId,
         this.priceToPrecision(symbol, checkNumber("price", price)) ?? "",
         this.amountToPrecision(symbol, checkNumber("amount", amount)) ?? "",
       );
       // The action names neither, and another market's decimals would scale its price and amount.
-      const order = await context.client.fetchOrderStatus(action.clientOrderId);
-      if (order && (order.market !== market.index || order.side !== side))
-        throw new ccxt.InvalidOrder(`furrow: order ${id} is not a ${side} order in ${symbol}`);
-      return convertResult(context, await context.client.executeActions(action));
+      const order = await fetchEditableOrder(context, clientOrderId);
+      if (order.market !== market.index || order.side !== side)
+        throw new ccxt.InvalidOrder(`furrow: order ${clientOrderId} is not a ${side} order in ${symbol}`);
+      return convertResult(context, await context.executeAction(action), {}, order);
     });
   }
 
-  override cancelOrder(id: string): Promise<ccxt.Order> {
+  /** A trigger order needs no `trigger`, which only saves a request. */
+  override cancelOrder(
+    id: string,
+    symbol?: ccxt.Str,
+    params?: OrderIdParameters & TriggerParameters,
+  ): Promise<ccxt.Order> {
     return this.runCall(async (context) => {
-      const runCancel = async (type: "cancel_order" | "cancel_trigger_order") =>
-        convertResult(context, await context.client.executeActions({ type, clientOrderId: parseOrderId(id) }));
-      return runCancel("cancel_order").catch((error: unknown) => {
-        if (error instanceof ActionRejectedError && error.reason === "is_trigger_order")
-          return runCancel("cancel_trigger_order");
-        throw error;
-      });
+      const { trigger = false, ...idParameters } = parseParameters(params);
+      checkBoolean("trigger", trigger);
+      const [clientOrderId, market] = [selectOrderId(id, idParameters), await this.findMarket(context, symbol)];
+      if (market) return cancelInMarket(context, clientOrderId, market, trigger);
+      return cancelByClientOrderId(context, clientOrderId, trigger);
     });
   }
 
   /** It leaves the trigger orders that protect a position. With `trigger`, it cancels all trigger orders instead. The result lists no orders. */
-  override cancelAllOrders(
-    symbol?: ccxt.Str,
-    { trigger, ...params }: { trigger?: boolean } = {},
-  ): Promise<ccxt.Order[]> {
-    return this.runCall(async ({ client }) => {
-      rejectParameters(params);
-      const market = this.findMarket(client, symbol);
+  override cancelAllOrders(symbol?: ccxt.Str, params?: TriggerParameters): Promise<ccxt.Order[]> {
+    return this.runCall(async (context) => {
+      const { trigger, ...unknownParameters } = parseParameters(params);
+      rejectParameters(unknownParameters);
+      checkBoolean("trigger", trigger);
+      const market = await this.findMarket(context, symbol);
       const actions: Action[] = trigger
-        ? ((await client.fetchAccount())?.triggerOrders ?? [])
+        ? (await context.fetchOwnAccount()).triggerOrders
             .filter((order) => !market || order.market === market.index)
             .map(({ clientOrderId }) => ({ type: "cancel_trigger_order", clientOrderId }))
         : [market?.makeCancelAll() ?? { type: "cancel_all" }];
-      await Promise.all(actions.map(async (action) => checkResult(await client.executeActions(action))));
+      // A trigger order can end between the query and its cancel.
+      const ignoreEndedOrder = (error: unknown) => {
+        if (!isRejection(error, "unknown_order")) throw error;
+      };
+      await Promise.all(actions.map((action) => context.executeAction(action).catch(ignoreEndedOrder)));
       return [];
     });
   }
 
-  override cancelAllOrdersAfter(timeoutMs: ccxt.Int): Promise<object> {
-    return this.runCall(async ({ client }) => {
-      const delayMs = Math.ceil(checkNumber("timeout", timeoutMs));
+  override cancelAllOrdersAfter(timeoutMs: ccxt.Int, params?: object): Promise<object> {
+    return this.runCall(async (context) => {
+      rejectParameters(params);
+      const delayMs = Math.ceil(parseMilliseconds("timeout", timeoutMs));
       const deadlineMs = delayMs === 0 ? 0n : BigInt(Date.now() + delayMs);
-      return makeInfo(checkResult(await client.executeActions({ type: "schedule_cancel_all", deadlineMs })).events);
+      return makeInfo((await context.executeAction({ type: "schedule_cancel_all", deadlineMs })).events);
     });
   }
 
-  override async closePosition(symbol: string, side?: ccxt.Str, params: OrderParameters = {}): Promise<ccxt.Order> {
-    const [position] = await this.fetchPositions([symbol]);
-    if (!position?.contracts) throw new ccxt.InvalidOrder(`furrow: the account has no position in ${symbol}`);
-    const closingSide: Side = position.side === "long" ? "sell" : "buy";
-    // ccxt's exchanges take the side of the position, or that of its closing or opening order.
-    if (side === (position.side === "long" ? "short" : "long"))
-      throw new ccxt.InvalidOrder(`furrow: the account has no ${side} position in ${symbol}`);
-    return this.createOrder(symbol, "market", closingSide, position.contracts, undefined, {
-      ...params,
-      reduceOnly: true,
+  /** It closes the cross position. */
+  override closePosition(symbol: string, side?: ccxt.Str, params?: OrderParameters): Promise<ccxt.Order> {
+    return this.runCall(async (context) => {
+      // ccxt's exchanges take the side of the position, or that of its closing or opening order.
+      if (!isAbsent(side) && !["long", "short", "buy", "sell"].includes(side))
+        throw new ccxt.BadRequest(`furrow: side must be long, short, buy or sell, got ${side}`);
+      const { reduceOnly = true, ...orderParameters } = parseParameters(params);
+      if (!reduceOnly) throw new ccxt.InvalidOrder("furrow: closePosition contradicts reduceOnly: false");
+      const market = await this.resolveMarket(context, symbol);
+      const [position] = await this.listPositions(context, await context.fetchOwnAccount(), [market]);
+      if (!position?.contracts) throw new ccxt.InvalidOrder(`furrow: the account has no position in ${symbol}`);
+      if (position.marginMode === "isolated")
+        throw new ccxt.NotSupported(
+          `furrow: the only position in ${symbol} is isolated; use Client.closeIsolatedPosition`,
+        );
+      if (side === (position.side === "long" ? "short" : "long"))
+        throw new ccxt.InvalidOrder(`furrow: the account has no ${side} cross position in ${symbol}`);
+      const closingSide: Side = position.side === "long" ? "sell" : "buy";
+      return this.placeOrder(context, symbol, "market", closingSide, position.contracts, undefined, {
+        ...orderParameters,
+        reduceOnly,
+      });
     });
   }
 
   /** Sets the account's limit, which cannot exceed the market's own. A trade key can only lower it. */
-  override setLeverage(leverage: ccxt.Int, symbol?: ccxt.Str, params: object = {}): Promise<object> {
-    return this.runCall(async ({ client }) => {
+  override setLeverage(leverage: ccxt.Int, symbol?: ccxt.Str, params?: object): Promise<object> {
+    return this.runCall(async (context) => {
       rejectParameters(params);
-      if (symbol === undefined) throw new ccxt.ArgumentsRequired("furrow: setLeverage needs a symbol");
-      const market = this.getMarket(client, symbol);
+      if (isAbsent(symbol)) throw new ccxt.ArgumentsRequired("furrow: setLeverage needs a symbol");
+      const market = await this.resolveMarket(context, symbol);
       const maximum = this.market(symbol).limits.leverage?.max ?? 1;
       if (!leverage || !Number.isInteger(leverage) || leverage < 1 || leverage > maximum)
         throw new ccxt.BadRequest(`furrow: leverage must be an integer from 1 to ${maximum}, got ${leverage}`);
       const action = { type: "set_leverage_limit", market: market.index, maxLeverage: leverage } as const;
-      return makeInfo(checkResult(await client.executeActions(action)).events);
+      return makeInfo((await context.executeAction(action)).events);
     });
   }
 
@@ -186,19 +288,22 @@ export class furrow extends ExchangeQueries {
     code: string,
     amount: number,
     address: string,
-    params: object | string = {},
-    paramsAfterTag: object = {},
+    paramsOrTag?: unknown,
+    paramsAfterTag?: object,
   ): Promise<ccxt.Transaction> {
-    return this.runCall(async ({ client, converter }) => {
-      rejectParameters({ ...(typeof params === "string" ? { tag: params } : params), ...paramsAfterTag });
-      if (code !== converter.code)
-        throw new ccxt.BadRequest(`furrow: the only currency is ${converter.code}, got ${code}`);
+    return this.runCall(async (context) => {
+      const { client, converter } = context;
+      // Earlier releases of ccxt have a tag before `params`.
+      const isParameters = isAbsent(paramsOrTag) || Object.getPrototypeOf(paramsOrTag) === Object.prototype;
+      rejectParameters(isParameters ? (paramsOrTag ?? undefined) : { tag: paramsOrTag });
+      rejectParameters(paramsAfterTag);
+      converter.checkCurrency(code);
       const action = {
         type: "withdraw_to",
         amount: client.collateral.parseDecimal(this.numberToString(checkNumber("amount", amount))),
         destination: parseDestination(address),
       } as const;
-      const { requestId, timeMs, events } = checkResult(await client.executeActions(action));
+      const { requestId, timeMs, events } = await context.executeAction(action);
       const identity = { id: bytesToHex(requestId), type: "withdrawal", status: "pending", currency: code };
       return {
         ...identity,
@@ -209,5 +314,31 @@ export class furrow extends ExchangeQueries {
         info: makeInfo(events),
       } as ccxt.Transaction;
     });
+  }
+
+  private async placeOrder(
+    context: Context,
+    symbol: string,
+    type: string,
+    side: string,
+    amount: number,
+    price: ccxt.Num,
+    params: OrderParameters | undefined,
+  ): Promise<ccxt.Order> {
+    const market = await this.resolveMarket(context, symbol);
+    const formatPrice = (value: number | string) => this.priceToPrecision(symbol, checkNumber("price", value)) ?? "";
+    const quantity = this.amountToPrecision(symbol, checkNumber("amount", amount)) ?? "";
+    const parameters = parseParameters(params);
+    const action = await makeOrderAction(
+      context.client,
+      { market, type, side, price, formatPrice, quantity },
+      parameters,
+    );
+    if (parameters.clientOrderId === undefined)
+      context.orders.marketsByRandomId.set(action.clientOrderId, market.index);
+    else context.orders.forgetOrder(action.clientOrderId);
+    const timeInForce = "timeInForce" in action ? action.timeInForce : undefined;
+    const isReduceOnly = "isReduceOnly" in action && action.isReduceOnly;
+    return { ...convertResult(context, await context.executeAction(action), { timeInForce, isReduceOnly }), type };
   }
 }

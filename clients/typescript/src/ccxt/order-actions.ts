@@ -12,6 +12,7 @@ import type {
 } from "../encoding/records.js";
 import { describeValue } from "../errors.js";
 import { attachExits, type Market } from "../market.js";
+import { checkBoolean, checkNumber, parseOrderId, parseParameters, rejectParameters } from "./arguments.js";
 import { TIMES_IN_FORCE } from "./converter.js";
 
 type Price = number | string;
@@ -47,29 +48,8 @@ export interface OrderRequest {
   formatPrice: (price: Price) => string;
 }
 
-export function parseOrderId(id: string | number | bigint): bigint {
-  const isInexact = typeof id === "number" && !Number.isSafeInteger(id);
-  if (isInexact || !/^\d{1,20}$/.test(String(id)) || BigInt(id) >= 2n ** 64n) {
-    throw new ccxt.InvalidOrder(`furrow: an order id is a decimal integer below 2^64, got ${describeValue(id)}`);
-  }
-  return BigInt(id);
-}
-
-/** Returns `value`, which ccxt's rounding accepts only as a finite number or its text. */
-export function checkNumber<T>(name: string, value: T): NonNullable<T> {
-  if ((typeof value === "number" || typeof value === "string") && Number.isFinite(Number(value))) return value;
-  throw new ccxt.BadRequest(`furrow: ${name} must be a number, got ${describeValue(value)}`);
-}
-
-/** An ignored parameter could leave an order without its protection or a list unfiltered, so any unknown one is an error. */
-export function rejectParameters(parameters: object): void {
-  const names = Object.entries(parameters).flatMap(([name, value]) => (value === undefined ? [] : name));
-  if (names.length > 0)
-    throw new ccxt.NotSupported(`furrow: this call does not support the parameters ${names.join(", ")}`);
-}
-
-function parseTimeInForce(name: string): PlaceOrder["timeInForce"] {
-  const timeInForce = Object.entries(TIMES_IN_FORCE).find(([key]) => key === name.toUpperCase())?.[1];
+function parseTimeInForce(name: unknown): PlaceOrder["timeInForce"] {
+  const timeInForce = Object.entries(TIMES_IN_FORCE).find(([key]) => key === String(name).toUpperCase())?.[1];
   if (!timeInForce)
     throw new ccxt.InvalidOrder(`furrow: timeInForce must be GTC, IOC, FOK or PO, got ${describeValue(name)}`);
   return timeInForce;
@@ -90,8 +70,13 @@ function makeExits(
     ["take_profit", takeProfit],
   ] as const;
   return exits.flatMap(([kind, exit]) => {
-    if (!exit) return [];
-    const { triggerPrice, price, type = price === undefined ? "market" : "limit", ...unknownParameters } = exit;
+    if (exit === undefined) return [];
+    const {
+      triggerPrice,
+      price,
+      type = price === undefined ? "market" : "limit",
+      ...unknownParameters
+    } = parseParameters(exit);
     rejectParameters(unknownParameters);
     checkOrderType(type, price);
     return market.makeExit(kind, formatPrice(checkNumber(`the triggerPrice of a ${kind}`, triggerPrice)), {
@@ -118,6 +103,8 @@ export async function makeOrderAction(
     ...entryParameters
   } = parameters;
   checkOrderType(type, price);
+  checkBoolean("reduceOnly", reduceOnly);
+  checkBoolean("postOnly", entryParameters.postOnly);
   const [side, limitPrice] = [
     request.side as Side,
     type === "limit" && price !== undefined ? formatPrice(price) : undefined,
@@ -125,16 +112,28 @@ export async function makeOrderAction(
   const [clientOrderId, maxSlippage] = [id === undefined ? undefined : parseOrderId(id), slippage?.toString()];
   const fetchMarkPrice = async () => (await client.fetchMarket(market)).markPrice;
 
-  const [trigger, ...otherTriggers] = [triggerPrice ?? stopPrice, stopLossPrice, takeProfitPrice].filter(
+  const checkSlippage = (exits: ExitOrder[]) => {
+    if (slippage !== undefined && limitPrice && exits.every((exit) => exit.limitPrice !== null))
+      throw new ccxt.InvalidOrder("furrow: slippage needs a market order, or a stopLoss or takeProfit without a price");
+  };
+
+  // `stopPrice` is the former name of `triggerPrice`, and programs pass both.
+  const plainTriggers = new Set([triggerPrice, stopPrice]);
+  const [trigger, ...otherTriggers] = [...plainTriggers, stopLossPrice, takeProfitPrice].filter(
     (value) => value !== undefined,
   );
   if (trigger !== undefined) {
     if (otherTriggers.length > 0)
       throw new ccxt.InvalidOrder("furrow: pass one of triggerPrice, stopLossPrice and takeProfitPrice");
+    const { postOnly, timeInForce = "GTC", ...unknownParameters } = entryParameters;
+    // It waits until it is cancelled. Once it fires, a market order is immediate-or-cancel.
+    const timesInForce: string[] = [TIMES_IN_FORCE.GTC, limitPrice ? TIMES_IN_FORCE.GTC : TIMES_IN_FORCE.IOC];
     rejectParameters({
-      ...entryParameters,
-      timeInForce: entryParameters.timeInForce === "GTC" ? undefined : entryParameters.timeInForce,
+      ...unknownParameters,
+      ...(postOnly ? { postOnly } : {}),
+      ...(timesInForce.includes(parseTimeInForce(timeInForce)) ? {} : { timeInForce }),
     });
+    checkSlippage([]);
     const isExit = (stopLossPrice ?? takeProfitPrice) !== undefined;
     // A plain trigger price fires from whichever side the mark price is on.
     const isAbove = async () => market.price.parseDecimal(formatPrice(trigger)) > (await fetchMarkPrice());
@@ -157,9 +156,11 @@ export async function makeOrderAction(
     ...unknownParameters
   } = entryParameters;
   rejectParameters(unknownParameters);
-  const timeInForce = postOnly && name === "GTC" ? "post_only" : parseTimeInForce(name);
+  const timeInForce = postOnly && parseTimeInForce(name) === TIMES_IN_FORCE.GTC ? "post_only" : parseTimeInForce(name);
   if (timeInForce === "post_only" ? !limitPrice : postOnly)
     throw new ccxt.InvalidOrder("furrow: postOnly needs a limit order that can rest");
+  if (timeInForce === "post_only" && postOnly === false)
+    throw new ccxt.InvalidOrder('furrow: the timeInForce "PO" contradicts postOnly: false');
   const options = { clientOrderId, isReduceOnly: reduceOnly };
   const entry = limitPrice
     ? market.makeOrder(side, limitPrice, quantity, { ...options, timeInForce })
@@ -169,5 +170,6 @@ export async function makeOrderAction(
         timeInForce: timeInForce === "fill_or_kill" ? timeInForce : "immediate_or_cancel",
       });
   const exits = makeExits(request, { stopLoss, takeProfit, slippage });
+  checkSlippage(exits);
   return exits.length > 0 ? attachExits(entry, ...exits) : entry;
 }

@@ -1,129 +1,125 @@
-/** The connection of the ccxt class, and its methods that only read. */
+/** The methods of the ccxt class that only read. */
 
 import * as ccxt from "ccxt";
-import { Key } from "../chain/key.js";
-import { Client } from "../client.js";
-import { hexToBytes } from "../encoding/bytes.js";
+import { HistoryUnavailableError } from "../errors.js";
 import type { Market } from "../market.js";
-import { fetchGenesis } from "../queries/genesis.js";
-import type { CandleInterval } from "../queries/unverified.js";
-import type { Settings } from "../settings.js";
+import { fetchTradeHistory, makeFillHistory } from "../queries/history.js";
+import { type CandleInterval, checkInterval } from "../queries/unverified.js";
+import { PROVEN_BOOK_DEPTH } from "../state/proven-state.js";
 import type { Account } from "../state/results.js";
-import { Converter } from "./converter.js";
-import { translateError } from "./errors.js";
-import { parseOrderId, rejectParameters } from "./order-actions.js";
+import { deriveSubaccountKey, FIRST_ISOLATED_SUBACCOUNT } from "../subaccounts.js";
+import {
+  checkBoolean,
+  isAbsent,
+  type OrderIdParameters,
+  parseLimit,
+  parseParameters,
+  parseRange,
+  type Range,
+  type RangeParameters,
+  rejectParameters,
+  selectOrderId,
+} from "./arguments.js";
+import { CandleReader } from "./candles.js";
+import { ConnectedExchange, type Context } from "./connection.js";
+import { FillReader } from "./fills.js";
+import { fetchLatestOrder, fetchOpenOrders, loadOrderTimes } from "./order-lookup.js";
+import { getTimestamp, selectStatementRows } from "./paging.js";
 
 const DEFAULT_ROW_LIMIT = 100;
 const DEFAULT_CANDLE_LIMIT = 500;
 
-interface Options {
-  endpoints: string[];
-  chainId?: string;
-  collateralCode: string;
-  settings?: Partial<Settings>;
+export interface TriggerParameters {
+  trigger?: boolean;
 }
 
-export interface Context {
-  client: Client;
-  converter: Converter;
-}
-
-interface RangeParameters {
-  /** The latest time, inclusive. */
-  until?: number;
-}
-
-function parseUntil({ until = Infinity, ...unknownParameters }: RangeParameters = {}): number {
-  rejectParameters(unknownParameters);
-  return until;
-}
-
-/** Returns the first `limit` rows from `since`, or else the latest ones, ascending. `rows` starts with the latest. */
-async function selectRows<T extends { timestamp?: number }>(
+/** `convertRow` runs once the client knows the row's market. It returns no element for a row that the list omits. */
+async function* convertRows<T extends { market: number | null }, U>(
+  context: Context,
   rows: AsyncIterable<T>,
-  since: ccxt.Int,
-  limit = DEFAULT_ROW_LIMIT,
-  params?: RangeParameters,
-): Promise<T[]> {
-  const [selected, until] = [[] as T[], parseUntil(params)];
+  convertRow: (row: T) => U[],
+): AsyncGenerator<U, void> {
   for await (const row of rows) {
-    if (since !== undefined && (row.timestamp ?? 0) < since) break;
-    if ((row.timestamp ?? 0) > until) continue;
-    if (selected.push(row) >= limit && since === undefined) break;
+    if (row.market !== null) await context.resolveMarket(row.market);
+    yield* convertRow(row);
   }
-  return selected.reverse().slice(0, limit);
 }
 
-async function* mapRows<T, U>(rows: AsyncIterable<T>, convertRow: (row: T) => U[]): AsyncGenerator<U, void> {
-  for await (const row of rows) yield* convertRow(row);
+function parseRowRange(since: ccxt.Int, limit: ccxt.Int, params: RangeParameters | undefined): Range {
+  return parseRange(since, parseLimit(limit, DEFAULT_ROW_LIMIT), params);
 }
 
-export class ExchangeQueries extends ccxt.Exchange {
-  private context: Promise<Context> | undefined;
+function hasTimeFilter({ since, until }: Range): boolean {
+  return (since ?? 0) > 0 || until !== Infinity;
+}
 
-  override async close(): Promise<void> {
-    const { context } = this;
-    this.context = undefined;
-    await context?.then(
-      ({ client }) => client.close(),
-      () => undefined,
+function filterOpenOrders(orders: ccxt.Order[], range: Range): ccxt.Order[] {
+  const { since, until, limit } = range;
+  const undatedTrigger = orders.find((order) => order.timestamp === undefined && order.triggerPrice !== undefined);
+  if (hasTimeFilter(range) && undatedTrigger) {
+    throw new ccxt.NotSupported(
+      `furrow: no node reports when trigger order ${undatedTrigger.id} was placed; omit since and until, or pass trigger: false`,
     );
-    await super.close();
   }
+  const undatedOrder = orders.find((order) => order.timestamp === undefined);
+  if (hasTimeFilter(range) && undatedOrder)
+    throw new HistoryUnavailableError(`the nodes lack the placement of order ${undatedOrder.id}; omit since and until`);
+  const selected = orders
+    .filter((order) => getTimestamp(order) >= (since ?? 0) && getTimestamp(order) <= until)
+    .sort((first, second) => getTimestamp(first) - getTimestamp(second));
+  const lastTimestamp = getTimestamp(selected[limit - 1] ?? selected.at(-1));
+  if (since !== undefined) return selected.filter((order) => getTimestamp(order) <= lastTimestamp);
+  const firstTimestamp = getTimestamp(selected[selected.length - limit]);
+  return selected.filter((order) => getTimestamp(order) >= firstTimestamp);
+}
 
-  override async fetchMarkets(): Promise<ccxt.Market[]> {
-    try {
-      const { client, converter } = await this.getContext();
-      return (await client.fetchMarkets()).map((state) => converter.convertMarket(state));
-    } catch (error) {
-      throw translateError(error);
-    }
-  }
-
-  override fetchTickers(symbols?: ccxt.Strings): Promise<ccxt.Tickers> {
-    return this.runCall(async ({ client, converter }) => {
-      const { tickers } = await client.fetchTickers(symbols?.length === 1 ? this.findMarket(client, symbols[0]) : null);
-      const knownTickers = tickers.filter(({ market }) => market < client.markets.length);
-      return this.filterByArrayTickers(
-        knownTickers.map((ticker) => converter.convertTicker(ticker)),
-        "symbol",
-        this.marketSymbols(symbols),
-      );
+export class ExchangeQueries extends ConnectedExchange {
+  override fetchTickers(symbols?: ccxt.Strings, params?: object): Promise<ccxt.Tickers> {
+    return this.runCall(async (context) => {
+      rejectParameters(params);
+      const markets = await this.resolveMarkets(context, symbols);
+      const { tickers, isComplete } = await context.client.fetchTickers(markets.length === 1 ? markets[0] : null);
+      const selectedTickers = tickers.filter(({ market }) => isSelected(markets, market));
+      for (const { market } of selectedTickers) await context.resolveMarket(market);
+      const rows = selectedTickers.map((ticker) => context.converter.convertTicker(ticker, isComplete));
+      return this.indexBy(rows, "symbol") as ccxt.Tickers;
     });
   }
 
-  override fetchFundingRate(symbol: string): Promise<ccxt.FundingRate> {
-    return this.runCall(async ({ client, converter }) => {
-      const [ticker] = (await client.fetchTickers(this.getMarket(client, symbol))).tickers;
+  override fetchFundingRate(symbol: string, params?: object): Promise<ccxt.FundingRate> {
+    return this.runCall(async (context) => {
+      rejectParameters(params);
+      const [ticker] = (await context.client.fetchTickers(await this.resolveMarket(context, symbol))).tickers;
       if (!ticker) throw new ccxt.BadResponse(`furrow: the node sent no ticker of ${symbol}`);
-      return converter.convertFundingRate(ticker);
+      return context.converter.convertFundingRate(ticker);
     });
   }
 
-  override fetchOrderBook(symbol: string, limit?: ccxt.Int): Promise<ccxt.OrderBook> {
-    return this.runCall(async ({ client, converter }) => {
-      const market = this.getMarket(client, symbol);
-      return converter.convertBook(market, await client.fetchBook(market), limit);
+  override fetchOrderBook(symbol: string, limit?: ccxt.Int, params?: object): Promise<ccxt.OrderBook> {
+    return this.runCall(async (context) => {
+      rejectParameters(params);
+      const depth = parseLimit(limit, PROVEN_BOOK_DEPTH);
+      if (depth > PROVEN_BOOK_DEPTH)
+        throw new ccxt.BadRequest(`furrow: limit must be at most the ${PROVEN_BOOK_DEPTH} proven levels, got ${depth}`);
+      const market = await this.resolveMarket(context, symbol);
+      return context.converter.convertBook(market, await context.client.fetchBook(market), depth);
     });
   }
 
   override fetchOHLCV(
     symbol: string,
-    timeframe = "1m",
+    timeframe?: string,
     since?: ccxt.Int,
-    limit = DEFAULT_CANDLE_LIMIT,
+    limit?: ccxt.Int,
     params?: RangeParameters,
   ): Promise<ccxt.OHLCV[]> {
-    return this.runCall(async ({ client, converter }) => {
-      const market = this.getMarket(client, symbol);
-      const durationMs = limit * 1000 * this.parseTimeframe(timeframe);
-      const endMs = Math.min((since ?? Infinity) + durationMs, parseUntil(params) + 1);
-      const { candles } = await client.fetchCandles(market, timeframe as CandleInterval, {
-        startMs: since,
-        endMs: endMs === Infinity ? undefined : endMs,
-        limit,
-      });
-      return candles.map((candle) => converter.convertCandle(market, candle));
+    return this.runCall(async (context) => {
+      const range = parseRange(since, parseLimit(limit, DEFAULT_CANDLE_LIMIT), params);
+      const interval = (timeframe ?? "1m") as CandleInterval;
+      checkInterval(interval);
+      const [market, intervalMs] = [await this.resolveMarket(context, symbol), 1000 * this.parseTimeframe(interval)];
+      const reader = new CandleReader(context.client.endpoints, market.index, interval, intervalMs);
+      return (await reader.selectCandles(range)).map((candle) => context.converter.convertCandle(market, candle));
     });
   }
 
@@ -133,91 +129,13 @@ export class ExchangeQueries extends ccxt.Exchange {
     limit?: ccxt.Int,
     params?: RangeParameters,
   ): Promise<ccxt.Trade[]> {
-    return this.runCall(({ client, converter }) => {
-      const blocks = client.iterateTrades(this.getMarket(client, symbol));
-      return selectRows(
-        mapRows(blocks, ({ events, timeMs }) => events.map((fill) => converter.convertTrade(fill, timeMs)).reverse()),
-        since,
-        limit,
-        params,
-      );
+    return this.runCall(async (context) => {
+      const [range, { endpoints }] = [parseRowRange(since, limit, params), context.client];
+      const history = await fetchTradeHistory(endpoints, (await this.resolveMarket(context, symbol)).index);
+      return new FillReader(endpoints, history, true, ({ events, timeMs }) =>
+        events.map((fill) => context.converter.convertTrade(fill, timeMs)),
+      ).selectTrades(range);
     });
-  }
-
-  override fetchBalance(): Promise<ccxt.Balances> {
-    return this.runCall(async ({ client, converter }) => converter.convertBalance(await this.fetchOwnAccount(client)));
-  }
-
-  override fetchPositions(symbols?: ccxt.Strings): Promise<ccxt.Position[]> {
-    return this.runCall(async ({ client, converter }) => {
-      const [account, indexes] = [
-        await this.fetchOwnAccount(client),
-        symbols?.map((symbol) => this.getMarket(client, symbol).index),
-      ];
-      return account.positions
-        .filter(({ market }) => !indexes?.length || indexes.includes(market))
-        .map((position) => converter.convertPosition(position, account));
-    });
-  }
-
-  override fetchOpenOrders(
-    symbol?: ccxt.Str,
-    _since?: ccxt.Int,
-    limit?: ccxt.Int,
-    { trigger, ...params }: { trigger?: boolean } = {},
-  ): Promise<ccxt.Order[]> {
-    return this.runCall(async ({ client, converter }) => {
-      rejectParameters(params);
-      // In this order, a trigger order that fires between the two proofs is not lost.
-      const { triggerOrders } = await this.fetchOwnAccount(client);
-      const { orders } = await client.fetchOpenOrders();
-      const rows = [
-        ...triggerOrders.map((order) => converter.convertTriggerOrder(order, "open")),
-        ...orders
-          .sort((first, second) => Number(first.orderId - second.orderId))
-          .map((order) => converter.convertOrder(order)),
-      ];
-      const uniqueRows = [...new Map(rows.map((order) => [order.id, order])).values()];
-      return uniqueRows
-        .filter((order) => symbol === undefined || order.symbol === this.symbol(symbol))
-        .filter((order) => trigger === undefined || trigger === (order.triggerPrice !== undefined))
-        .slice(0, limit);
-    });
-  }
-
-  override fetchOrder(id: string): Promise<ccxt.Order> {
-    return this.runCall(async ({ client, converter }) => {
-      const clientOrderId = parseOrderId(id);
-      const trigger = (await this.fetchOwnAccount(client)).triggerOrders.find(
-        (order) => order.clientOrderId === clientOrderId,
-      );
-      if (trigger) return converter.convertTriggerOrder(trigger, "open");
-      const order = await client.fetchOrderStatus(clientOrderId);
-      if (order) return converter.convertOrder(order);
-      for await (const { order, status } of client.iterateTriggerHistory()) {
-        if (order.clientOrderId === clientOrderId)
-          return converter.convertTriggerOrder(order, status === "cancelled" ? "canceled" : "rejected");
-      }
-      throw new ccxt.OrderNotFound(`furrow: the account has no order ${id}`);
-    });
-  }
-
-  override fetchOrders(
-    symbol?: ccxt.Str,
-    since?: ccxt.Int,
-    limit?: ccxt.Int,
-    params?: RangeParameters,
-  ): Promise<ccxt.Order[]> {
-    return this.fetchOrdersWithStatus(undefined, symbol, since, limit, params);
-  }
-
-  override fetchClosedOrders(
-    symbol?: ccxt.Str,
-    since?: ccxt.Int,
-    limit?: ccxt.Int,
-    params?: RangeParameters,
-  ): Promise<ccxt.Order[]> {
-    return this.fetchOrdersWithStatus("filled", symbol, since, limit, params);
   }
 
   override fetchMyTrades(
@@ -226,33 +144,130 @@ export class ExchangeQueries extends ccxt.Exchange {
     limit?: ccxt.Int,
     params?: RangeParameters,
   ): Promise<ccxt.Trade[]> {
-    return this.runCall(async ({ client, converter }) => {
-      const [{ id }, market] = [await this.fetchOwnAccount(client), this.findMarket(client, symbol)];
-      async function* iterateTrades(): AsyncGenerator<ccxt.Trade, void> {
-        for await (const { events, timeMs } of client.iterateFills()) {
-          if (timeMs < (since ?? 0)) return;
-          const fills = events.filter((fill) => !market || fill.market === market.index);
-          yield* fills.map((fill) => converter.convertTrade(fill, timeMs, id)).reverse();
-        }
-      }
-      return selectRows(iterateTrades(), since, limit, params);
+    return this.runCall(async (context) => {
+      const [range, market] = [parseRowRange(since, limit, params), await this.findMarket(context, symbol)];
+      const account = await context.fetchOwnAccount();
+      return new FillReader(context.client.endpoints, makeFillHistory(account), false, ({ events, timeMs }) =>
+        events
+          .filter((fill) => !market || fill.market === market.index)
+          .map((fill) => context.converter.convertTrade(fill, timeMs, account.id)),
+      ).selectTrades(range);
+    });
+  }
+
+  override fetchBalance(params?: object): Promise<ccxt.Balances> {
+    return this.runCall(async (context) => {
+      rejectParameters(params);
+      return context.converter.convertBalance(await context.fetchOwnAccount());
+    });
+  }
+
+  /** The cross positions precede the isolated ones. */
+  override fetchPositions(symbols?: ccxt.Strings, params?: object): Promise<ccxt.Position[]> {
+    return this.runCall(async (context) => {
+      rejectParameters(params);
+      const markets = await this.resolveMarkets(context, symbols);
+      return this.listPositions(context, await context.fetchOwnAccount(), markets);
+    });
+  }
+
+  override fetchOpenOrders(
+    symbol?: ccxt.Str,
+    since?: ccxt.Int,
+    limit?: ccxt.Int,
+    params?: RangeParameters & TriggerParameters,
+  ): Promise<ccxt.Order[]> {
+    return this.runCall(async (context) => {
+      const { converter, orders: cache } = context;
+      const { trigger, ...rangeParameters } = parseParameters(params);
+      checkBoolean("trigger", trigger);
+      const range = parseRange(since, parseLimit(limit, Infinity), rangeParameters);
+      const market = await this.findMarket(context, symbol);
+      const { account, orders, triggerOrders } = await fetchOpenOrders(context);
+      const isInMarket = (order: { market: number }) => !market || order.market === market.index;
+      const restingOrders = trigger === true ? [] : orders.filter(isInMarket);
+      const orderIds = restingOrders.map(({ orderId }) => orderId);
+      await loadOrderTimes(context, account, orderIds);
+      const rows = [
+        ...(trigger === false ? [] : triggerOrders.filter(isInMarket)).map((order) =>
+          converter.convertTriggerOrder(order, "open", cache.triggerTimesMs.get(order.triggerId)),
+        ),
+        ...restingOrders.map((order) =>
+          converter.convertOrder({ ...order, createdTimeMs: cache.orderTimesMs.get(order.orderId) ?? undefined }),
+        ),
+      ];
+      return filterOpenOrders(rows, range);
+    });
+  }
+
+  /** Trigger orders and others share their ids, so `trigger` is valid but never needed. */
+  override fetchOrder(
+    id: string,
+    symbol?: ccxt.Str,
+    params?: OrderIdParameters & TriggerParameters,
+  ): Promise<ccxt.Order> {
+    return this.runCall(async (context) => {
+      const { trigger, ...idParameters } = parseParameters(params);
+      checkBoolean("trigger", trigger);
+      const [clientOrderId, market] = [selectOrderId(id, idParameters), await this.findMarket(context, symbol)];
+      const [order, marketIndex] = await fetchLatestOrder(context, clientOrderId);
+      if (market && market.index !== marketIndex)
+        throw new ccxt.InvalidOrder(`furrow: the latest order ${clientOrderId} is in ${order.symbol}, not ${symbol}`);
+      return order;
+    });
+  }
+
+  /** Waiting trigger orders are in no history, and can lack a timestamp. They follow the latest page. */
+  override fetchOrders(
+    symbol?: ccxt.Str,
+    since?: ccxt.Int,
+    limit?: ccxt.Int,
+    params?: RangeParameters,
+  ): Promise<ccxt.Order[]> {
+    return this.runCall(async (context) => {
+      const [range, market] = [parseRowRange(since, limit, params), await this.findMarket(context, symbol)];
+      const { triggerOrders } = await context.fetchOwnAccount();
+      const orders = await this.selectOrders(context, market, range, undefined);
+      if (range.since !== undefined || range.until !== Infinity) return orders;
+      const firedIds = new Set(
+        orders.map(({ info }) => (info as { trigger?: ccxt.Dict }).trigger?.triggerId as unknown),
+      );
+      const waitingOrders = triggerOrders
+        .filter((order) => (!market || order.market === market.index) && !firedIds.has(String(order.triggerId)))
+        .map((order) =>
+          context.converter.convertTriggerOrder(order, "open", context.orders.triggerTimesMs.get(order.triggerId)),
+        );
+      return [...orders, ...waitingOrders];
+    });
+  }
+
+  override fetchClosedOrders(
+    symbol?: ccxt.Str,
+    since?: ccxt.Int,
+    limit?: ccxt.Int,
+    params?: RangeParameters,
+  ): Promise<ccxt.Order[]> {
+    return this.runCall(async (context) => {
+      const [range, market] = [parseRowRange(since, limit, params), await this.findMarket(context, symbol)];
+      await context.fetchOwnAccount();
+      return this.selectOrders(context, market, range, "filled");
     });
   }
 
   override fetchLedger(
-    _code?: ccxt.Str,
+    code?: ccxt.Str,
     since?: ccxt.Int,
     limit?: ccxt.Int,
     params?: RangeParameters,
   ): Promise<ccxt.LedgerEntry[]> {
-    return this.runCall(({ client, converter }) =>
-      selectRows(
-        mapRows(client.iterateLedger({ startMs: since }), (entry) => [converter.convertLedgerEntry(entry)]),
-        since,
-        limit,
-        params,
-      ),
-    );
+    return this.runCall(async (context) => {
+      const [range, { client, converter }] = [parseRowRange(since, limit, params), context];
+      if (!isAbsent(code)) converter.checkCurrency(code);
+      await context.fetchOwnAccount();
+      return selectStatementRows(range, (times) =>
+        convertRows(context, client.iterateLedger(times), (entry) => [converter.convertLedgerEntry(entry)]),
+      );
+    });
   }
 
   override fetchFundingHistory(
@@ -261,74 +276,55 @@ export class ExchangeQueries extends ccxt.Exchange {
     limit?: ccxt.Int,
     params?: RangeParameters,
   ): Promise<ccxt.FundingHistory[]> {
-    return this.runCall(({ client, converter }) => {
-      const payments = client.iterateFundingPayments({ market: this.findMarket(client, symbol), startMs: since });
-      return selectRows(
-        mapRows(payments, (payment) => [converter.convertFundingPayment(payment)]),
-        since,
-        limit,
-        params,
+    return this.runCall(async (context) => {
+      const [range, market] = [parseRowRange(since, limit, params), await this.findMarket(context, symbol)];
+      await context.fetchOwnAccount();
+      return selectStatementRows(range, (times) =>
+        convertRows(context, context.client.iterateFundingPayments({ market, ...times }), (payment) => [
+          context.converter.convertFundingPayment(payment),
+        ]),
       );
     });
   }
 
-  /** Loads the markets first, and translates errors. */
-  protected async runCall<T>(runWithContext: (context: Context) => Promise<T>): Promise<T> {
-    try {
-      await this.loadMarkets();
-      return await runWithContext(await this.getContext());
-    } catch (error) {
-      throw translateError(error);
-    }
+  /** Empty `markets` select all. */
+  protected async listPositions(context: Context, account: Account, markets: Market[]): Promise<ccxt.Position[]> {
+    const isolatedAccounts = await Promise.all(
+      account.subaccounts
+        .filter((index) => index >= FIRST_ISOLATED_SUBACCOUNT && isSelected(markets, index - FIRST_ISOLATED_SUBACCOUNT))
+        .map((index) => context.client.fetchAccount(deriveSubaccountKey(account.owner, index))),
+    );
+    const convertPositions = (holder: Account | null) =>
+      holder?.positions
+        .filter(({ market }) => isSelected(markets, market))
+        .map((position) => context.converter.convertPosition(position, holder, holder !== account)) ?? [];
+    return [account, ...isolatedAccounts].flatMap(convertPositions);
   }
 
-  protected getMarket(client: Client, symbol: string): Market {
-    return client.getMarket(this.market(symbol).id ?? "");
+  private async resolveMarkets(context: Context, symbols: ccxt.Strings): Promise<Market[]> {
+    if (!isAbsent(symbols) && !Array.isArray(symbols)) throw new ccxt.BadRequest("furrow: symbols must be an array");
+    const markets = [];
+    for (const symbol of symbols ?? []) markets.push(await this.resolveMarket(context, symbol));
+    return markets;
   }
 
-  protected findMarket(client: Client, symbol: ccxt.Str): Market | undefined {
-    return symbol === undefined ? undefined : this.getMarket(client, symbol);
-  }
-
-  private fetchOrdersWithStatus(
+  private selectOrders(
+    context: Context,
+    market: Market | undefined,
+    range: Range,
     status: string | undefined,
-    symbol: ccxt.Str,
-    since: ccxt.Int,
-    limit: ccxt.Int,
-    params?: RangeParameters,
   ): Promise<ccxt.Order[]> {
-    return this.runCall(({ client, converter }) => {
-      const records = client.iterateOrderHistory({ market: this.findMarket(client, symbol), startMs: since });
+    return selectStatementRows(range, (times) =>
       // A replaced order continues in a later row.
-      const orders = mapRows(records, (order) =>
-        order.status !== "replaced" && order.status === (status ?? order.status) ? [converter.convertOrder(order)] : [],
-      );
-      return selectRows(orders, since, limit, params);
-    });
-  }
-
-  private async fetchOwnAccount(client: Client): Promise<Account> {
-    const account = client.owner && (await client.fetchAccount());
-    if (account) return account;
-    throw new ccxt.AuthenticationError(
-      "furrow: privateKey or walletAddress must belong to an account; a trade key needs both",
+      convertRows(context, context.client.iterateOrderHistory({ market, ...times }), (order) =>
+        order.status !== "replaced" && order.status === (status ?? order.status)
+          ? [context.converter.convertOrder(order)]
+          : [],
+      ),
     );
   }
+}
 
-  private getContext(): Promise<Context> {
-    return (this.context ??= this.openContext().catch((error: unknown) => {
-      this.context = undefined;
-      throw error;
-    }));
-  }
-
-  private async openContext(): Promise<Context> {
-    const { endpoints, chainId, collateralCode, settings } = this.options as Options;
-    if (!chainId) throw new ccxt.ArgumentsRequired("furrow: options.chainId is required, to verify the nodes' answers");
-    const parseHex = (text: string) => hexToBytes(text.replace(/^0x/i, ""));
-    const key = this.privateKey ? await Key.importSeed(parseHex(this.privateKey)) : undefined;
-    const owner = this.walletAddress ? parseHex(this.walletAddress) : undefined;
-    const client = new Client({ ...settings, endpoints, genesis: await fetchGenesis(endpoints, chainId), key, owner });
-    return { client, converter: new Converter(this, client, collateralCode) };
-  }
+function isSelected(markets: Market[], index: number): boolean {
+  return markets.length === 0 || markets.some((market) => market.index === index);
 }

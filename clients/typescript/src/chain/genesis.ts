@@ -19,7 +19,7 @@ const MARKET_SHAPE = {
   takerFeePpm: "i32",
 } as const;
 
-/** The parameters that the client needs. Every supported format version has them. */
+/** The parameters that the client needs. Every supported format version has those that are not optional. */
 const GENESIS_SHAPE = {
   chainName: "string",
   validators: [{ name: "string", publicKey: "bytes32" }],
@@ -37,6 +37,8 @@ const GENESIS_SHAPE = {
       equityPerOrderMicros: "u64",
       minPositionMarginMicros: "u64",
       collateralPerActionRateMicros: "u64",
+      minNotionalMicros: "u64?",
+      dustNotionalMicros: "u64?",
     },
   },
 } as const;

@@ -7,6 +7,7 @@ import { findSequence } from "../encoding/stamps.js";
 import { ProofError } from "../errors.js";
 import type { Endpoints } from "../network/endpoints.js";
 import { fetchJson, formatUrl } from "../network/http.js";
+import type { Account } from "../state/results.js";
 import { type LinkedEvents, selectMarketEvents } from "../streams/sources.js";
 import { fetchState } from "./state.js";
 
@@ -14,7 +15,7 @@ import { fetchState } from "./state.js";
 const EVENTS_PER_PAGE = 32;
 const PAGE_SHAPE = { blocks: [{ proof: "EventProof" }] } as const;
 
-interface History {
+export interface History {
   path: string;
   lastHeight: bigint;
   /** The history has only blocks above this height. */
@@ -22,26 +23,33 @@ interface History {
   selectEvents(events: Event[]): LinkedEvents<Fill>;
 }
 
-export async function* iterateTrades(endpoints: Endpoints, market: number): AsyncGenerator<BlockEvents<Fill>, void> {
+export async function fetchTradeHistory(endpoints: Endpoints, market: number): Promise<History> {
   const heights = await fetchState(endpoints, { type: "markets", market }, (state) => ({
     lastHeight: state.readLastEventHeight("trades", market),
     endHeight: state.globals.upgradeHeight,
   }));
   const selectEvents = (events: Event[]) => selectMarketEvents("trades", market, events);
-  yield* iterateBlocks(endpoints, { path: `/v1/markets/${market}/trades`, ...heights, selectEvents });
+  return { path: `/v1/markets/${market}/trades`, ...heights, selectEvents };
+}
+
+export function makeFillHistory(account: Account): History {
+  return {
+    path: `/v1/accounts/${bytesToHex(account.owner)}/fills`,
+    lastHeight: account.lastFillHeight,
+    endHeight: 0n,
+    selectEvents: (events) => selectAccountFills(account.id, events),
+  };
+}
+
+export async function* iterateTrades(endpoints: Endpoints, market: number): AsyncGenerator<BlockEvents<Fill>, void> {
+  yield* iterateBlocks(endpoints, await fetchTradeHistory(endpoints, market));
 }
 
 export async function* iterateFills(endpoints: Endpoints, key: Uint8Array): AsyncGenerator<BlockEvents<Fill>, void> {
   const account = await fetchState(endpoints, { type: "account", key, includeOrders: false }, (state) =>
     state.findAccount(key),
   );
-  if (!account) return;
-  yield* iterateBlocks(endpoints, {
-    path: `/v1/accounts/${bytesToHex(key)}/fills`,
-    lastHeight: account.lastFillHeight,
-    endHeight: 0n,
-    selectEvents: (events) => selectAccountFills(account.id, events),
-  });
+  if (account) yield* iterateBlocks(endpoints, makeFillHistory(account));
 }
 
 function selectAccountFills(accountId: number, events: Event[]): LinkedEvents<Fill> {
@@ -61,7 +69,7 @@ async function* iterateBlocks(endpoints: Endpoints, history: History): AsyncGene
   }
 }
 
-function fetchPage(
+export function fetchPage(
   endpoints: Endpoints,
   history: History,
   cursor: bigint,

@@ -49,6 +49,7 @@ const ORDER_SHAPE = {
   status: "string",
   filledQuantity: "u64?",
   restingQuantity: "u64",
+  cancelledQuantity: "u64?",
   filledNotional: "i64?",
   averageFillPrice: "u32?",
   cancelReason: "CancelReason?",
@@ -59,7 +60,6 @@ const ORDER_STATUS_SHAPE = {
   ...ORDER_SHAPE,
   height: "u64",
   account: "u32",
-  cancelledQuantity: "u64?",
   closedHeight: "u64?",
 } as const;
 

@@ -20,7 +20,7 @@ import { computeAllowance, computeLossBudget, computeWithdrawableAmount, MarketV
 
 /** The tables and the valuation are those of these versions. */
 const RULES_VERSIONS = [5n, 6n];
-const PROVEN_BOOK_DEPTH = 24;
+export const PROVEN_BOOK_DEPTH = 24;
 
 type AccountTable = "positions" | "orders" | "trade_keys" | "trigger_orders" | "leverage_limits";
 

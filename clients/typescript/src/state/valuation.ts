@@ -27,7 +27,10 @@ function applyRate(value: bigint | number, ratePpm: bigint | number): bigint {
 }
 
 /** Returns millionths of a coin in units of collateral. */
-function convertMicros({ exchange }: Genesis, name: keyof Genesis["exchange"]["resourcePrices"]): bigint {
+function convertMicros(
+  { exchange }: Genesis,
+  name: Exclude<keyof Genesis["exchange"]["resourcePrices"], `${string}NotionalMicros`>,
+): bigint {
   return getMin(applyRate(10n ** BigInt(exchange.collateralDecimals), exchange.resourcePrices[name]), MAX_NET_DEPOSITS);
 }
 

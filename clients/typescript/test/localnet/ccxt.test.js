@@ -1,33 +1,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import ccxt from "ccxt";
-import { furrow } from "furrow-client/ccxt";
-import { bytesToHex, Key } from "../../dist/index.js";
-import { endpoints, openFundedClient, readLocalnetFile } from "./support.js";
+import { bytesToHex } from "../../dist/index.js";
+import { assertMembers, openExchange, openFundedExchange } from "./ccxt-support.js";
+import { endpoints } from "./support.js";
 
 const SYMBOL = "M6/USD:USD";
-const options = {
-  endpoints,
-  chainId: JSON.parse(readLocalnetFile("genesis.json")).chain_id,
-  settings: { orderLifetimeMs: 30_000 },
-};
-
-function openExchange(context, config) {
-  const exchange = new furrow({ options, ...config });
-  context.after(() => exchange.close());
-  return exchange;
-}
-
-async function openFundedExchange(context) {
-  const key = await Key.generateRandom();
-  await openFundedClient(context, { key });
-  return openExchange(context, { privateKey: JSON.parse(key.formatFile()).private_key });
-}
-
-function assertMembers(actual, expected) {
-  assert.deepEqual(Object.fromEntries(Object.keys(expected).map((name) => [name, actual[name]])), expected);
-  assert.doesNotThrow(() => JSON.stringify(actual));
-}
 
 test("a ccxt program quotes, trades and reads its history", async (context) => {
   const [maker, taker] = [await openFundedExchange(context), await openFundedExchange(context)];

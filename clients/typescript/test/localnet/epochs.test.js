@@ -1,29 +1,13 @@
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
 import { once } from "node:events";
 import { writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
 import { test } from "node:test";
-import { promisify } from "node:util";
 import { bytesToHex, Key } from "../../dist/index.js";
-import { endpoints, openClient, openFundedClient, readEvents, validators } from "./support.js";
+import { applyChange, endpoints, openClient, openFundedClient, readEvents } from "./support.js";
 
 const directory = process.env.FURROW_LOCALNET;
-const runFurrow = (...commandArguments) => promisify(execFile)(validators[0].command[0], commandArguments);
-let changeCount = 0;
-
-async function applyChange(change, ...keyFiles) {
-  const [changeFile, proposalFile] = ["json", "proposal"].map((suffix) =>
-    join(directory, `change-${changeCount}.${suffix}`),
-  );
-  changeCount++;
-  writeFileSync(changeFile, JSON.stringify(change));
-  await runFurrow("governance", "propose", "--change", changeFile, "--output", proposalFile);
-  const allKeyFiles = [...validators.map((validator) => validator.operator_key_file), ...keyFiles];
-  await runFurrow("governance", "sign", proposalFile, ...allKeyFiles.map((file) => `--key=${file}`));
-  await runFurrow("governance", "submit", proposalFile);
-}
 
 test("requests, streams and histories continue over changes of epoch", async (context) => {
   const [maker, taker] = [await openFundedClient(context), await openFundedClient(context)];

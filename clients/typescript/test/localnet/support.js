@@ -1,9 +1,11 @@
 /** FURROW_LOCALNET is the directory of a running localnet, which tests/process/test_typescript_client.py starts. */
 
+import { execFile } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
+import { promisify } from "node:util";
 import { WebSocket, WebSocketServer } from "ws";
 import { Client, decodeValue, encodeValue, Key, parseGenesis } from "../../dist/index.js";
 
@@ -27,6 +29,21 @@ export async function openFundedClient(context, options) {
   const bridge = openClient(context, { key: await Key.parseFile(readLocalnetFile("keys/bridge.key")) });
   await bridge.executeActions({ type: "deposit", recipient: key.publicKey, amount: 10n ** 13n });
   return openClient(context, { key, ...options });
+}
+
+const runFurrow = (...commandArguments) => promisify(execFile)(validators[0].command[0], commandArguments);
+let changeCount = 0;
+
+export async function applyChange(change, ...keyFiles) {
+  const [changeFile, proposalFile] = ["json", "proposal"].map((suffix) =>
+    join(process.env.FURROW_LOCALNET, `change-${changeCount}.${suffix}`),
+  );
+  changeCount++;
+  writeFileSync(changeFile, JSON.stringify(change));
+  await runFurrow("governance", "propose", "--change", changeFile, "--output", proposalFile);
+  const allKeyFiles = [...validators.map((validator) => validator.operator_key_file), ...keyFiles];
+  await runFurrow("governance", "sign", proposalFile, ...allKeyFiles.map((file) => `--key=${file}`));
+  await runFurrow("governance", "submit", proposalFile);
 }
 
 export async function collectRows(iterator) {

@@ -1,0 +1,191 @@
+/** Opens a client for the present configuration of a ccxt instance, and runs each call on one. */
+
+import * as ccxt from "ccxt";
+import { Key } from "../chain/key.js";
+import { Client } from "../client.js";
+import { hexToBytes } from "../encoding/bytes.js";
+import type { Action } from "../encoding/records.js";
+import type { Market } from "../market.js";
+import { checkResult } from "../market-orders.js";
+import { fetchGenesis } from "../queries/genesis.js";
+import type { Result } from "../requests/outcomes.js";
+import type { Settings } from "../settings.js";
+import type { Account } from "../state/results.js";
+import { isAbsent, parseMilliseconds, rejectParameters } from "./arguments.js";
+import { Converter } from "./converter.js";
+import { translateError } from "./errors.js";
+import { OrderCache } from "./order-cache.js";
+
+/** The longest delay of `setTimeout`. */
+const MAX_TIMEOUT_MS = 2 ** 31 - 1;
+/** Settings of the base class's transport. The client has its own, which would bypass them. */
+const TRANSPORT_SETTINGS =
+  `proxy proxyUrl proxyUrlCallback httpProxy httpProxyCallback httpsProxy httpsProxyCallback socksProxy
+  socksProxyCallback wsProxy wssProxy wsSocksProxy agent httpAgent httpsAgent fetchImplementation userAgent`
+    .split(/\s+/)
+    .flatMap((name) => [name, name.replace(/[A-Z]/g, "_$&").toLowerCase()]);
+
+interface Options {
+  endpoints: string[];
+  chainId?: string;
+  collateralCode: string;
+  settings?: Partial<Settings>;
+}
+
+interface Configuration extends Options {
+  privateKey: string | undefined;
+  walletAddress: string | undefined;
+  timeoutMs: number;
+}
+
+export class Context {
+  readonly orders = new OrderCache();
+
+  constructor(
+    readonly client: Client,
+    readonly converter: Converter,
+    private readonly timeoutMs: number,
+  ) {}
+
+  /** Throws for a rejection. After a RequestTimeout the client still sends the request, until its own deadline. */
+  async executeAction(action: Action): Promise<Result> {
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const timeout = new Promise<never>((_, reject) => {
+      const message = `furrow: no result within the timeout of ${this.timeoutMs} ms; the request may execute`;
+      timer = setTimeout(() => reject(new ccxt.RequestTimeout(message)), this.timeoutMs);
+    });
+    try {
+      return checkResult(await Promise.race([this.client.executeActions(action), timeout]));
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  async fetchOwnAccount(): Promise<Account> {
+    const account = this.client.owner && (await this.client.fetchAccount());
+    if (account) return account;
+    throw new ccxt.AuthenticationError(
+      "furrow: privateKey or walletAddress must belong to an account; a trade key needs both",
+    );
+  }
+
+  /** The client knows only the markets that were listed before its latest proof. */
+  async resolveMarket(selector: string | number): Promise<Market> {
+    const isKnown = this.client.markets.some(({ symbol, index }) => selector === symbol || selector === index);
+    if (!isKnown) await this.client.fetchMarkets();
+    return this.client.getMarket(selector);
+  }
+}
+
+interface Connection {
+  /** The configuration, as JSON. */
+  fingerprint: string;
+  context: Promise<Context>;
+  callCount: number;
+}
+
+export class ConnectedExchange extends ccxt.Exchange {
+  private currentConnection: Connection | undefined;
+  /** It includes those of earlier configurations, until their calls have ended. */
+  private readonly connections = new Set<Connection>();
+
+  override async close(cleanInstanceCache?: boolean): Promise<void> {
+    this.currentConnection = undefined;
+    await Promise.all([...this.connections].map((connection) => this.closeConnection(connection)));
+    await super.close(cleanInstanceCache);
+  }
+
+  /** The base class keeps the promise of the last load, and so repeats its failure until the next reload. */
+  override async loadMarkets(reload = false, params: object = {}): ReturnType<ccxt.Exchange["loadMarkets"]> {
+    rejectParameters(params);
+    return reload || isAbsent(this.markets) ? super.loadMarkets(true) : this.markets;
+  }
+
+  override fetchMarkets(params?: object): Promise<ccxt.Market[]> {
+    return this.runConnected(async ({ client, converter }) => {
+      rejectParameters(params);
+      return (await client.fetchMarkets()).map((state) => converter.convertMarket(state));
+    });
+  }
+
+  /** Loads the markets first, and translates errors. The call keeps the credentials that it started with. */
+  protected runCall<T>(runWithContext: (context: Context) => Promise<T>): Promise<T> {
+    return this.runConnected(async (context) => {
+      await this.loadMarkets();
+      return runWithContext(context);
+    });
+  }
+
+  protected resolveMarket(context: Context, symbol: ccxt.Str): Promise<Market> {
+    if (typeof symbol !== "string") throw new ccxt.ArgumentsRequired("furrow: this call needs a symbol");
+    return context.resolveMarket(this.market(symbol).id ?? "");
+  }
+
+  protected async findMarket(context: Context, symbol: ccxt.Str): Promise<Market | undefined> {
+    return isAbsent(symbol) ? undefined : this.resolveMarket(context, symbol);
+  }
+
+  private async runConnected<T>(runWithContext: (context: Context) => Promise<T>): Promise<T> {
+    const connection = this.selectConnection();
+    connection.callCount++;
+    try {
+      const context = await connection.context.catch((error: unknown) => {
+        if (this.currentConnection === connection) this.currentConnection = undefined;
+        throw error;
+      });
+      return await runWithContext(context);
+    } catch (error) {
+      throw translateError(error);
+    } finally {
+      connection.callCount--;
+      this.closeUnusedConnections();
+    }
+  }
+
+  /** A program can assign credentials and settings at any time. */
+  private selectConnection(): Connection {
+    const configuration = this.readConfiguration();
+    const fingerprint = JSON.stringify(configuration);
+    if (this.currentConnection?.fingerprint !== fingerprint) {
+      this.currentConnection = { fingerprint, context: this.openContext(configuration), callCount: 0 };
+      this.connections.add(this.currentConnection);
+    }
+    return this.currentConnection;
+  }
+
+  private closeUnusedConnections(): void {
+    for (const connection of this.connections) {
+      if (connection !== this.currentConnection && connection.callCount === 0) void this.closeConnection(connection);
+    }
+  }
+
+  private async closeConnection(connection: Connection): Promise<void> {
+    this.connections.delete(connection);
+    (await connection.context.catch(() => undefined))?.client.close();
+  }
+
+  private readConfiguration(): Configuration {
+    const unsupportedNames = TRANSPORT_SETTINGS.filter((name) => Boolean(Reflect.get(this, name)));
+    if (Object.keys(this.headers).length > 0) unsupportedNames.push("headers");
+    if (this.number !== Number) unsupportedNames.push("number");
+    if (unsupportedNames.length > 0)
+      throw new ccxt.NotSupported(`furrow: the class does not support the settings ${unsupportedNames.join(", ")}`);
+    const { endpoints, chainId, collateralCode, settings } = this.options as Options;
+    const timeoutMs = Math.min(Math.ceil(parseMilliseconds("timeout", this.timeout)), MAX_TIMEOUT_MS);
+    if (timeoutMs === 0) throw new ccxt.BadRequest("furrow: timeout must be positive, got 0");
+    const { privateKey, walletAddress } = this;
+    return { endpoints, chainId, collateralCode, settings, privateKey, walletAddress, timeoutMs };
+  }
+
+  private async openContext(configuration: Configuration): Promise<Context> {
+    const { endpoints, chainId, collateralCode, settings, privateKey, walletAddress, timeoutMs } = configuration;
+    if (!chainId) throw new ccxt.ArgumentsRequired("furrow: options.chainId is required, to verify the nodes' answers");
+    const parseHex = (text: string) => hexToBytes(text.replace(/^0x/i, ""));
+    const key = privateKey ? await Key.importSeed(parseHex(privateKey)) : undefined;
+    const owner = walletAddress ? parseHex(walletAddress) : undefined;
+    const genesis = await fetchGenesis(endpoints, chainId, timeoutMs);
+    const queryTimeoutMs = settings?.queryTimeoutMs ?? timeoutMs;
+    const client = new Client({ ...settings, queryTimeoutMs, endpoints, genesis, key, owner });
+    return new Context(client, new Converter(this, client, collateralCode), timeoutMs);
+  }
+}

@@ -1,0 +1,136 @@
+/** Finds orders, which the chain keeps in four places: the book, the waiting trigger orders, and the history of each. */
+
+import * as ccxt from "ccxt";
+import type { Client } from "../client.js";
+import { bytesToHex } from "../encoding/bytes.js";
+import type { TriggerOrderInfo } from "../encoding/records.js";
+import { HistoryUnavailableError, UnavailableError } from "../errors.js";
+import type { OrderStatus, TriggerRecord } from "../queries/unverified.js";
+import type { Account, Order } from "../state/results.js";
+import type { Context } from "./connection.js";
+import { fetchRetainedPage } from "./paging.js";
+
+const CREATIONS_SHAPE = { orders: [{ orderId: "u64", createdTimeMs: "u64" }], nextCursor: "string?" } as const;
+const MIN_CREATIONS_PER_PAGE = 16;
+const MAX_CREATIONS_PER_PAGE = 1000;
+
+export interface OpenOrders {
+  account: Account;
+  /** By order id, as are `triggerOrders` by trigger id. */
+  orders: Order[];
+  triggerOrders: TriggerOrderInfo[];
+}
+
+export async function fetchOpenOrders(context: Context): Promise<OpenOrders> {
+  // In this order, a trigger order that fires between the two proofs is not lost.
+  const account = await context.fetchOwnAccount();
+  const { orders } = await context.client.fetchOpenOrders();
+  orders.sort((first, second) => Number(first.orderId - second.orderId));
+  for (const order of orders) context.orders.recordRestingOrder(order);
+  const restingIds = new Set(orders.map(({ clientOrderId }) => clientOrderId));
+  const triggerOrders = account.triggerOrders
+    .filter(({ clientOrderId }) => !restingIds.has(clientOrderId))
+    .sort((first, second) => Number(first.triggerId - second.triggerId));
+  return { account, orders, triggerOrders };
+}
+
+/**
+ * Adds the placement times of the ascending `orderIds` to the cache. Order ids ascend with time, so it bisects the
+ * order history, and skips each range without one of them. No order is from after `endMs`.
+ */
+export async function loadOrderTimes(context: Context, account: Account, orderIds: bigint[], endMs = Infinity) {
+  const { orderTimesMs } = context.orders;
+  const path = `/v1/accounts/${bytesToHex(account.owner)}/order-history`;
+
+  /** Returns the highest order id in the range, or 0. */
+  async function searchRange(start: number, end: number, ids: bigint[]): Promise<bigint> {
+    if (ids.length === 0 || start >= end) return 0n;
+    const limit = Math.min(MIN_CREATIONS_PER_PAGE + ids.length, MAX_CREATIONS_PER_PAGE);
+    const range = { start_ms: start, end_ms: end === Infinity ? undefined : end, limit };
+    let [highestId, cursor, unreadEnd, missingIds] = [0n, undefined as string | undefined, end, ids];
+    // A range can only be split between two timestamps, so the first one is read whole.
+    for (let firstTimeMs: bigint | undefined; unreadEnd === end;) {
+      const page = await fetchRetainedPage(context.client.endpoints, CREATIONS_SHAPE, path, { ...range, cursor });
+      const [first, last] = [page?.orders[0], page?.orders.at(-1)];
+      for (const { orderId, createdTimeMs } of page?.orders ?? []) orderTimesMs.set(orderId, createdTimeMs);
+      [highestId, firstTimeMs] = [highestId || (first?.orderId ?? 0n), firstTimeMs ?? first?.createdTimeMs];
+      if (last) missingIds = missingIds.filter((id) => id < last.orderId);
+      if (!page?.nextCursor || page.nextCursor === cursor || missingIds.length === 0) return highestId;
+      if (last && last.createdTimeMs !== firstTimeMs) unreadEnd = Math.min(Number(last.createdTimeMs) + 1, end - 1);
+      cursor = page.nextCursor;
+    }
+    const middle = start + Math.floor((unreadEnd - start) / 2);
+    const highestEarlierId = await searchRange(start, middle, missingIds);
+    const laterIds = missingIds.filter((id) => id > highestEarlierId);
+    await searchRange(middle, unreadEnd, laterIds);
+    return highestId;
+  }
+
+  const unknownIds = orderIds.filter((id) => !orderTimesMs.has(id));
+  try {
+    await searchRange(0, endMs + 1, unknownIds);
+  } catch (error) {
+    // A failure of the history must not hide the orders.
+    if (error instanceof UnavailableError) return;
+    throw error;
+  }
+  for (const id of unknownIds) orderTimesMs.set(id, orderTimesMs.get(id) ?? null);
+}
+
+/** Returns the latest order with `clientOrderId`, and the index of its market. */
+export async function fetchLatestOrder(context: Context, clientOrderId: bigint): Promise<[ccxt.Order, number]> {
+  const { client, converter, orders: cache } = context;
+  const account = await context.fetchOwnAccount();
+  const convertTrigger = async (order: TriggerOrderInfo, status: string): Promise<[ccxt.Order, number]> => {
+    await context.resolveMarket(order.market);
+    return [converter.convertTriggerOrder(order, status, cache.triggerTimesMs.get(order.triggerId)), order.market];
+  };
+  const waitingTrigger = account.triggerOrders.find((order) => order.clientOrderId === clientOrderId);
+  if (waitingTrigger) return convertTrigger(waitingTrigger, "open");
+
+  // A node that has pruned cannot deny an order, but its retained blocks can have a trigger order with this id.
+  const answer = await client.fetchOrderStatus(clientOrderId).catch((error: unknown) => {
+    if (error instanceof HistoryUnavailableError) return error;
+    throw error;
+  });
+  const order = answer instanceof Error ? null : answer;
+  const record = order?.status === "open" ? null : await findLaterTrigger(client, account, clientOrderId, order);
+  if (record && record.status !== "fired")
+    return convertTrigger(record.order, record.status === "cancelled" ? "canceled" : "rejected");
+  const latestOrder = record?.orderId && !order ? await client.fetchOrderStatusById(record.orderId) : order;
+  if (!latestOrder)
+    throw answer instanceof Error
+      ? answer
+      : new ccxt.OrderNotFound(`furrow: the account has no order ${clientOrderId}`);
+
+  const { orderId, market, closedTimeMs } = latestOrder;
+  await context.resolveMarket(market);
+  await loadOrderTimes(context, account, [orderId], Number(closedTimeMs ?? Infinity));
+  const createdTimeMs = cache.orderTimesMs.get(orderId) ?? undefined;
+  return [converter.convertOrder({ ...latestOrder, createdTimeMs }), market];
+}
+
+/** Returns the latest ended trigger order with `clientOrderId`, unless `closedOrder` has ended after it. */
+async function findLaterTrigger(
+  client: Client,
+  account: Account,
+  clientOrderId: bigint,
+  closedOrder: OrderStatus | null,
+): Promise<TriggerRecord | null> {
+  for await (const record of client.iterateTriggerHistory({ startMs: closedOrder?.closedTimeMs ?? 0 })) {
+    if (record.order.clientOrderId !== clientOrderId) continue;
+    const closedHeight = closedOrder?.closedHeight ?? 0n;
+    if (record.height !== closedHeight || record.status === "fired")
+      return record.height >= closedHeight ? record : null;
+    // Both have ended in one block, and the account's sequence numbers tell in which order.
+    const isReused = (await client.fetchBlock(closedHeight))?.events.some(
+      (event) =>
+        event.type === "order_placed" &&
+        event.account.id === account.id &&
+        event.clientOrderId === clientOrderId &&
+        event.account.sequence > record.sequence,
+    );
+    return isReused ? null : record;
+  }
+  return null;
+}

@@ -1,0 +1,31 @@
+/** The validators have pruned the only fill of the account of `pruned.key`, in market 0, and prune no further. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import ccxt from "ccxt";
+import { assertMembers, openExchange, openFundedExchange } from "./ccxt-support.js";
+import { readLocalnetFile } from "./support.js";
+
+const SYMBOL = "M0/USD:USD";
+
+test("retained trades and orders are served, and a pruned range is refused with its cause", async (context) => {
+  const taker = openExchange(context, { privateKey: JSON.parse(readLocalnetFile("pruned.key")).private_key });
+  const maker = await openFundedExchange(context);
+  const { timestamp: since } = await maker.createLimitSellOrder(SYMBOL, 1, 1000);
+  const isRefusal = (error) => error instanceof ccxt.OperationRejected && /history_unavailable/.test(error.message);
+  assert.deepEqual(await taker.fetchMyTrades(SYMBOL, since), []);
+  await assert.rejects(taker.fetchMyTrades(SYMBOL), isRefusal);
+  await taker.createMarketBuyOrder(SYMBOL, 1);
+  for (const method of ["fetchMyTrades", "fetchTrades"]) {
+    assert.deepEqual([(await taker[method](SYMBOL, since)).length, (await taker[method](SYMBOL)).length], [1, 1]);
+    await assert.rejects(taker[method](SYMBOL, 1), isRefusal);
+  }
+  assert.equal((await taker.fetchOrders(SYMBOL)).length, 1);
+  await assert.rejects(taker.fetchOHLCV(SYMBOL, "1m", 1), isRefusal);
+  assertMembers(await taker.fetchTicker(SYMBOL), { markPrice: 1000, baseVolume: undefined });
+
+  const { id } = await taker.createStopLossOrder(SYMBOL, "market", "sell", 1, undefined, 950);
+  await taker.cancelOrder(id, SYMBOL);
+  assertMembers(await taker.fetchOrder(id, SYMBOL), { status: "canceled" });
+  await assert.rejects(taker.editOrder(id, SYMBOL, "limit", "sell", 1, 950), ccxt.OrderNotFound);
+});
