@@ -212,10 +212,13 @@ export async function* iterateStatement<N extends StatementName>(
   const filters = { market: market ?? undefined, ...formatRange(range) };
   let cursor: string | undefined;
   for (;;) {
-    const page: Record<string, unknown> = await fetchClaim(endpoints, shape, `${accountPath}/${name}`, {
-      ...filters,
-      cursor,
+    const parameters = { ...filters, cursor, min_height: endpoints.verifier.head.height };
+    const page: Record<string, unknown> | null = await endpoints.runHedged((url, signal) => {
+      const answer = fetchJson(shape, formatUrl(url, `${accountPath}/${name}`, parameters), signal);
+      // An account that does not exist has no rows. On a later page, `not_found` means that the node is behind.
+      return cursor === undefined ? allowNotFound(answer) : answer;
     });
+    if (!page) return;
     yield* page[member] as StatementRow<N>[];
     if (page.nextCursor === null) return;
     if (page.nextCursor === cursor) throw new ProtocolError(`next_cursor repeats the cursor ${describeValue(cursor)}`);

@@ -70,3 +70,9 @@ test("invalid arguments are rejected at once", async (context) => {
     await assert.rejects(call, InvalidInputError);
   }
 });
+
+test("an account that does not exist has empty statements", async (context) => {
+  const client = openClient(context, { owner: new Uint8Array(32).fill(7) });
+  for (const name of ["Ledger", "FundingPayments", "OrderHistory", "TriggerHistory"])
+    assert.deepEqual(await collectRows(client[`iterate${name}`]()), []);
+});
