@@ -3,7 +3,7 @@ import type { Genesis } from "./chain/genesis.js";
 import { Key } from "./chain/key.js";
 import { type BlockEvents, ProofVerifier } from "./chain/verifier.js";
 import { areBytesEqual, bytesToHex, hexToBytes } from "./encoding/bytes.js";
-import type { Action, Event, ExitOrder, Fill, PlaceOrder, Side, WithdrawalRecorded } from "./encoding/records.js";
+import type { Event, ExitOrder, Fill, PlaceOrder, Side, WithdrawalRecorded } from "./encoding/records.js";
 import { ClientClosedError, describeValue, InvalidInputError } from "./errors.js";
 import { getMagnitude } from "./integers.js";
 import { IsolatedSubaccount, type MarginAccount } from "./isolated-margin.js";
@@ -31,6 +31,7 @@ import {
 } from "./streams/sources.js";
 import { streamStates } from "./streams/states.js";
 import { deriveSubaccountKey, FIRST_ISOLATED_SUBACCOUNT } from "./subaccounts.js";
+import { type ClientAction, resolveTransfer } from "./transfers.js";
 
 const PUBLIC_KEY_BYTES = 32;
 const MAX_ID = 2n ** 64n - 1n;
@@ -148,9 +149,9 @@ export class Client {
   }
 
   /** Executes one request, in the order of the calls. Rejects with RequestFailedError or OutcomeUnknownError. */
-  async executeActions(...actions: Action[]): Promise<Result> {
+  async executeActions(...actions: ClientAction[]): Promise<Result> {
     if (!this.submitter) throw new InvalidInputError("a client without a key cannot execute actions");
-    return this.submitter.executeActions(actions);
+    return this.submitter.executeActions(actions.map(resolveTransfer));
   }
 
   /** Fills what the book offers near the proven mark price. Rejects with UnfilledOrderError if that is nothing. */

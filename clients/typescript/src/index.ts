@@ -50,3 +50,4 @@ export type * from "./state/results.js";
 export { deriveSubaccountKey, FIRST_ISOLATED_SUBACCOUNT } from "./subaccounts.js";
 export type { CommittedUpdate, EventStream, PendingUpdate, StreamOptions } from "./streams/events.js";
 export type { Cursor, MarketEvent } from "./streams/sources.js";
+export type { ClientAction, TransferAndCreateAccount } from "./transfers.js";

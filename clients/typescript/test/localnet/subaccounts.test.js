@@ -6,9 +6,21 @@ import {
   deriveSubaccountKey,
   FIRST_ISOLATED_SUBACCOUNT,
   InvalidInputError,
+  Key,
   UnfilledOrderError,
 } from "../../dist/index.js";
 import { endpoints, openClient, openFundedClient, startProxy } from "./support.js";
+
+test("a transfer creates its recipient only when told to", async (context) => {
+  const [sender, recipient] = [await openFundedClient(context), (await Key.generateRandom()).publicKey];
+  const transfer = async (type) => checkResult(await sender.executeActions({ type, recipient, amount: 10n ** 8n }));
+  await assert.rejects(transfer("transfer"), { reason: "unknown_recipient" });
+  assert.equal(await sender.fetchAccount(recipient), null);
+  await transfer("transfer_and_create_account");
+  const { collateral } = await sender.fetchAccount(recipient);
+  await transfer("transfer");
+  assert.equal((await sender.fetchAccount(recipient)).collateral, collateral + 10n ** 8n);
+});
 
 test("the parent funds, controls and lists a subaccount", async (context) => {
   const parent = await openFundedClient(context);
