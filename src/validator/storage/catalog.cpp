@@ -175,7 +175,7 @@ Result<RecordReader> Catalog::open_segment(SegmentNumber segment) const {
     if (get_view()->find_segment(segment) != nullptr)
       return reader;  // Otherwise its file may belong to another segment.
   }
-  return make_error("segment {} is pruned or missing", segment);
+  return Error{fmt::format("segment {} is pruned or missing", segment), ENOENT};
 }
 
 Result<SegmentIndex> Catalog::read_index(SegmentId id) const {
@@ -204,14 +204,22 @@ SegmentEntries Catalog::load_entries(const SegmentDescription& segment) {
 
 void Catalog::discard_entry(const LocatedEntry& located, const Error& cause) {
   const IndexEntry& entry = located.entry;
-  bool is_new = false;
-  update_segment(located.segment, [&](SegmentDescription& segment) {
+  bool is_damage = false;
+  update_view([&](CatalogView& view) {
+    is_damage = false;
+    if (view.find_segment(located.segment) == nullptr) return;
+    SegmentDescription segment = *view.find_segment(located.segment);
     // A read that compaction or pruning overtook has found no damage.
-    is_new = !intersect_height_ranges(segment.summary.get_ranges(entry.kind), entry.heights).empty();
-    segment.is_damaged |= is_new;
+    if (intersect_height_ranges(segment.summary.get_ranges(entry.kind), entry.heights).empty()) return;
     segment.remove_heights(entry.kind, {entry.heights});
+    view.set_segment(segment);
+    // Nor has that of a commit whose batches have moved to an archive. An index entry names only the lowest segment
+    // that it uses, so the commit is still listed if compaction has skipped that one and removed a later one.
+    is_damage = cause.error_number != ENOENT || !view.contains_range(entry.kind, entry.heights);
+    segment.is_damaged |= is_damage;
+    view.set_segment(std::move(segment));
   });
-  if (!is_new || entry.heights.last <= get_view()->pruned_height) return;
+  if (!is_damage || entry.heights.last <= get_view()->pruned_height) return;
   log_message(LogLevel::warning, "stored heights {} to {} are unreadable: {}", entry.heights.after + 1,
               entry.heights.last, cause.message);
 }

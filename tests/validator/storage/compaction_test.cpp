@@ -291,6 +291,34 @@ TEST_F(CompactionTest, UnlistedBatchesAreDroppedAndLargeBlocksAreKept) {
   EXPECT_EQ(find_difference(chain.list_blocks()), "");
 }
 
+// One segment has commits with batches in two earlier ones. Compaction skips the first of these and removes the second.
+TEST_F(CompactionTest, CommitWhoseBatchesWereArchivedIsNoDamage) {
+  options.storage.segment_bytes = 2'000'000;
+  options.storage.min_compaction_gain_percent = 70;
+  options.storage.max_prezeroed_bytes_per_s = 0;
+  chain.append_commits(3, {});
+  chain.append_commit({.batch_count = 4, .padding_bytes = 200'000});
+  chain.append_commits(2, {});
+  // The segment gets the commit, an unlisted batch that fills it, and the block of a later commit.
+  const auto fill_segment = [&](std::uint8_t commit_index, std::size_t voted_index, std::size_t unlisted_bytes) {
+    node->process_message<StorageInput>(chain.commits[commit_index]);
+    node->send<StorageInput>(StoreBatch{Batch{BatchContent{.requests = Bytes(unlisted_bytes, commit_index)}}});
+    vote_for_block(chain.commits[voted_index].blocks[0].committed.full_block);
+    node->run_for(3s);
+  };
+  restart_node();
+  fill_segment(0, 1, 2'000'000);
+  fill_segment(1, 3, 1'300'000);
+  fill_segment(2, 4, 2'000'000);
+  node->process_message<StorageInput>(chain.commits[3]);
+  fill_segment(4, 5, 2'000'000);
+  ASSERT_THAT(list_file_names(disk.copy_image(), ".log"), SizeIs(3));
+
+  EXPECT_EQ(find_difference(chain.commits[4].blocks), "");
+  const Catalog::View view = dynamic_cast<const History&>(*node->get_history()).get_view();
+  EXPECT_TRUE(std::ranges::none_of(view->list_segments(0), &SegmentDescription::is_damaged));
+}
+
 TEST_F(CompactionTest, SegmentsOfLargeBlocksAreNotRewritten) {
   options.storage.segment_bytes = 1'500'000;
   chain.append_commits(10, {.batch_count = 4, .padding_bytes = 200'000});
