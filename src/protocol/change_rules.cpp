@@ -234,4 +234,13 @@ std::vector<PeerIndex> list_replaced_validators(const Chain& earlier, const Chai
   return indexes;
 }
 
+std::vector<PeerIndex> list_replaced_indexes(const Change& change) {
+  std::vector<PeerIndex> indexes;
+  for (const ChangeOperation& operation : change.operations) {
+    const auto* const update = std::get_if<UpdateValidator>(&operation);
+    if (update != nullptr && update->public_key) indexes.push_back(update->index);
+  }
+  return indexes;
+}
+
 }  // namespace furrow

@@ -36,4 +36,7 @@ inline constexpr std::uint64_t kSoleChangeIntervalMs = 86'400'000;
 // The validators whose public_key differs between two epochs, in ascending order.
 [[nodiscard]] std::vector<PeerIndex> list_replaced_validators(const Chain& earlier, const Chain& later);
 
+// The validators to which `change` gives another key.
+[[nodiscard]] std::vector<PeerIndex> list_replaced_indexes(const Change& change);
+
 }  // namespace furrow

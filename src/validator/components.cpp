@@ -20,7 +20,8 @@ Result<Components> make_components(const ComponentContext& context, const Option
                     std::move(storage->history_reader),
                     std::move(storage->snapshot_writer),
                     sync::make_sync(context, options.sync),
-                    nullptr};
+                    nullptr,
+                    execution::make_replayer(context)};
 }
 
 }  // namespace furrow::validator

@@ -68,6 +68,21 @@ TEST_F(ChangePoolTest, AReplacedValidatorDrainsWithoutACopyFromTheSubmissionsVal
   EXPECT_EQ(cluster.get_host(3).get_view().consensus.health, ChainHealth::draining);
 }
 
+TEST_F(ChangePoolTest, NoKeyIsReplacedWhileTheHistoryIsScarce) {
+  const auto report_history = [this](bool is_scarce) {
+    for (HostIndex host = 0; host < 4; ++host)
+      cluster.get_host(host).get_outbox().send<ConsensusInput>(SyncStatus{.is_history_scarce = is_scarce});
+  };
+  run.simulator.run_for(1s);
+  report_history(true);
+  Operators::submit_change(cluster.get_host(0), operators.sign_key_change(3, false));
+  run.simulator.run_for(5s);
+  EXPECT_FALSE(has_new_key(3));
+  report_history(false);
+  run.simulator.run_for(3s);
+  EXPECT_TRUE(has_new_key(3));
+}
+
 // Each of these changes would cost its sender 32 signature checks, of a burst of 490.
 TEST(ChangePoolCapacityTest, ChangesOfAllOperatorsLeaveRoomForTheQuorums) {
   RunningCluster run{{.validator_count = 28}};

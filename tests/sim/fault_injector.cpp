@@ -247,7 +247,8 @@ void FaultInjector::delay_messages() {
 }
 
 void FaultInjector::stall_component() {
-  const std::size_t component_index = random_.draw_below(kComponentCount);
+  // Nothing waits for the last one, the replayer.
+  const std::size_t component_index = random_.draw_below(kComponentCount - 1);
   for (Host* host : draw_hosts()) {
     simulator_.write_trace("stall component {} of host {}", component_index, host->get_index());
     const Duration duration = random_.draw_duration(0us, phase_end_time_ - simulator_.get_time());

@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t kMaxListedElementCount = 8;
 constexpr auto kComponentNames = std::to_array<std::string_view>(
     {"authenticator", "consensus", "mempool", "executor", "batch_checker", "hasher", "snapshot_reader", "log_writer",
-     "history_reader", "snapshot_writer", "sync", "gateway"});
+     "history_reader", "snapshot_writer", "sync", "gateway", "replayer"});
 static_assert(kComponentNames.size() == std::variant_size_v<Envelope>);
 
 template <typename T>

@@ -14,15 +14,6 @@ constexpr Duration kActivationRetryInterval = std::chrono::seconds{10};
 // Of the submitted changes, only the next ones to be proposed are sent again on a link. Each epoch repeats that.
 constexpr std::size_t kMaxResentChangeCount = 4;
 
-std::vector<PeerIndex> list_replaced_indexes(const Change& change) {
-  std::vector<PeerIndex> indexes;
-  for (const ChangeOperation& operation : change.operations) {
-    const auto* const update = std::get_if<UpdateValidator>(&operation);
-    if (update != nullptr && update->public_key) indexes.push_back(update->index);
-  }
-  return indexes;
-}
-
 bool is_key_replaced(const Change& change, PeerIndex validator) {
   return std::ranges::count(list_replaced_indexes(change), validator) > 0;
 }
@@ -128,7 +119,7 @@ bool ChangePool::is_ready(const Entry& entry, MonotonicTime now) const {
     return is_later_version(context_.max_rules_version) && now >= activation_retry_time_ &&
            get_signal_count(now - kSignalDelay) >= activation->min_signal_count;
   }
-  return now >= entry.arrival_time + kDrainTime || list_replaced_indexes(change).empty();
+  return (now >= entry.arrival_time + kDrainTime && !is_history_scarce_) || list_replaced_indexes(change).empty();
 }
 
 std::optional<EpochEnd> ChangePool::make_epoch_end(const VoteData& parent, UnixTimeMs time_ms,

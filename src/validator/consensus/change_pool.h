@@ -36,6 +36,9 @@ class ChangePool {
   // Whether an unexpired change replaces this validator's key. It then accepts no requests.
   [[nodiscard]] bool is_draining(MonotonicTime now) const;
 
+  // While it is set, no key is replaced, because the old node may hold one of the last copies of the history.
+  void set_history_scarce(bool is_scarce) { is_history_scarce_ = is_scarce; }
+
   void record_signal(PeerIndex peer, RulesSignal signal, MonotonicTime now);
   void remove_signal(PeerIndex peer) { signals_.erase(peer); }
   // The validators, this one included, that have signalled a later rules version than the epoch's by `time`.
@@ -69,6 +72,7 @@ class ChangePool {
   std::multimap<std::optional<PeerIndex>, Entry> entries_;  // By Change::sole_operator, and then the newest first.
   std::map<PeerIndex, Signal> signals_;                     // Only those of later versions.
   MonotonicTime activation_retry_time_;
+  bool is_history_scarce_ = false;
 };
 
 }  // namespace furrow::consensus

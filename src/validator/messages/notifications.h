@@ -58,6 +58,8 @@ struct SyncStatus {
   // The history lacks retained heights that a peer has or may have, or has not been checked yet.
   bool is_backfilling = false;
   std::uint64_t missing_height_count = 0;  // Includes the heights that no peer has.
+  // This validator lacks history that its peers have, or knows no quorum that has it. No key is replaced meanwhile.
+  bool is_history_scarce = false;
   bool operator==(const SyncStatus&) const = default;
 };
 

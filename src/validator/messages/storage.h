@@ -90,11 +90,15 @@ struct ServeHistory {
   Height executed_height;
 };
 
-// From sync: read at least one stored commit above `after_height`, and more up to `max_bytes`. Answered by
+// The component that gets the answer.
+enum class HistoryClient : std::uint8_t { sync, replayer };
+
+// From `client`: read at least one stored commit above `after_height`, and more up to `max_bytes`. Answered by
 // StoredBlocksRead.
 struct ReadStoredBlocks {
   Height after_height;
   std::uint64_t max_bytes = 0;
+  HistoryClient client = HistoryClient::sync;
 };
 
 // From sync: read a chunk of the snapshot that StorageOpened announced, which is possible until its last chunk has been
@@ -138,11 +142,12 @@ struct PruneHistory {
   std::uint64_t first_live_segment = 0;
 };
 
-// From sync: verified blocks below the committed height, the last of which `certificate` commits. Answered by
+// From `client`: verified blocks below the committed height, the last of which `certificate` commits. Answered by
 // BackfillStored.
 struct StoreBackfill {
   std::vector<ExecutedBlock> blocks;
   std::shared_ptr<const QuorumCertificate> certificate;
+  HistoryClient client = HistoryClient::sync;
 };
 
 // From sync: the missing heights up to `height` count as pruned, because peers with no lower limits have pruned them.

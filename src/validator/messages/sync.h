@@ -43,6 +43,7 @@ struct StorageOpened {
   // The stored commits above the snapshot whose results were lost. A replay recomputes them.
   std::vector<HeightRange> missing_results;
   RetentionLimits retention;
+  std::uint64_t history_bytes = 0;  // Of all segments.
 };
 
 // From storage, for each StoreCommit, StoreRestoredState and CommitWithheld that it sends to the gateway.
@@ -78,6 +79,7 @@ struct MissingHistoryFound {
   bool is_disk_short = false;           // There is too little free space to download them.
   bool is_reserve_exhausted = false;    // As in DiskStatus.
   Height pruned_height;  // A gap up to it is no loss, because the node has pruned it and still has a retention limit.
+  Height replayable_height;  // The history has every block up to it.
 };
 
 // From the snapshot writer.
@@ -87,5 +89,14 @@ using SyncInput = std::variant<FromPeer<SyncPeerMessage>, LinkChanged, CommitCer
                                SnapshotManifestChecked, SnapshotChunkChecked, StorageOpened, CommitStored,
                                HistoryServed, StoredBlocksRead, StoredSnapshotChunkRead, MissingHistoryFound,
                                BackfillStored, SnapshotPinned, SnapshotChunkRead, EpochStarted>;
+
+// From sync, repeatedly while `heights` is not empty: no peer serves their results, and the history has every block up
+// to the last of them. It replaces the previous one.
+struct RecomputeResults {
+  std::vector<HeightRange> heights;
+};
+
+// Input of the replayer, the worker of execution that recomputes lost results in a state of its own.
+using ReplayerInput = std::variant<RecomputeResults, StoredBlocksRead, BackfillStored>;
 
 }  // namespace furrow

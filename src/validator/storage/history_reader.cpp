@@ -28,6 +28,11 @@ class HistoryReader final : public Component<HistoryReaderInput> {
 
   void handle_message(HistoryReaderInput message, Instant /*now*/) override {
     std::visit(Overloaded{[this](ReadStoredSnapshotChunk input) { unread_chunks_.push_back({input.index}); },
+                          [this](ReadStoredBlocks input) {
+                            if (input.client == HistoryClient::sync)
+                              return outbox_.send<SyncInput>(answer_input(input));
+                            outbox_.send<ReplayerInput>(answer_input(input));
+                          },
                           [this](const auto& input) { outbox_.send<SyncInput>(answer_input(input)); }},
                message);
   }
@@ -65,7 +70,9 @@ class HistoryReader final : public Component<HistoryReaderInput> {
     // A raised limit downloads pruned heights again, but without space the node would wait for them for ever.
     if (found.is_disk_short)
       found.gaps = subtract_height_ranges(found.gaps, {HeightRange{.last = found.pruned_height}});
-    found.block_gaps = subtract_height_ranges(found.gaps, history_->get_view()->get_ranges(EntryKind::commit));
+    const std::vector<HeightRange> block_ranges = history_->get_view()->get_ranges(EntryKind::commit);
+    if (const auto range = find_height_range(block_ranges, Height{1})) found.replayable_height = range->last;
+    found.block_gaps = subtract_height_ranges(found.gaps, block_ranges);
     found.block_gaps.resize(std::min(found.block_gaps.size(), kMaxHistoryRanges));
     return found;
   }

@@ -24,6 +24,13 @@ void Backfill::handle_missing_history(const MissingHistoryFound& found, Monotoni
   const bool has_free_space = checked_.scope.empty() ? !found.is_disk_short : !found.is_reserve_exhausted;
   can_start_step_ = has_free_space && !sources_.get_gaps().empty();
   if (!can_start_step_) step_heights_ = kInitialStepHeights;
+  if (checked_.scope.empty()) request_replay(has_free_space ? found.replayable_height : Height{});
+}
+
+void Backfill::request_replay(Height max_height) {
+  std::vector<HeightRange> heights = intersect_height_ranges(sources_.list_lost_ranges(), {.last = max_height});
+  if (std::exchange(is_replay_requested_, !heights.empty()) || is_replay_requested_)
+    context_.component.outbox.send<ReplayerInput>(RecomputeResults{std::move(heights)});
 }
 
 void Backfill::handle_stored_commit() {

@@ -7,7 +7,8 @@
 namespace furrow::sync {
 
 // Downloads the blocks and results that the history lacks below the committed height, after a snapshot or damage. It
-// works in steps, which HistorySources chooses, and asks storage after each what is still missing.
+// works in steps, which HistorySources chooses, and asks storage after each what is still missing. The replayer
+// recomputes the results that no peer has.
 class Backfill {
  public:
   static constexpr Duration kPollInterval = std::chrono::seconds{1};
@@ -52,6 +53,8 @@ class Backfill {
     std::vector<HeightRange> scope;
   };
 
+  // For the results up to `max_height` that no peer serves.
+  void request_replay(Height max_height);
   void start_step(NextDeadline& deadline);
   void advance_download(NextDeadline& deadline);
   [[nodiscard]] bool has_step_timed_out(NextDeadline& deadline) const;
@@ -80,6 +83,7 @@ class Backfill {
   MonotonicTime resume_time_;
   MonotonicTime advance_time_;
   bool is_paused_ = true;
+  bool is_replay_requested_ = false;
 };
 
 }  // namespace furrow::sync

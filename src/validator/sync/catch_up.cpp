@@ -19,6 +19,7 @@ void CatchUp::open_storage(StorageOpened opened, MonotonicTime now) {
   if (opened.certificate) stored_log_height_ = opened.certificate->get_committed_height();
   candidate_snapshot_ = std::move(opened.snapshot);
   missing_results_ = std::move(opened.missing_results);
+  history_bytes_ = opened.history_bytes;
   gap_poll_.set_retention(opened.retention);
   stored_snapshot_time_ = now + kStoredSnapshotDelay;
 }
@@ -179,6 +180,11 @@ bool CatchUp::check_stall(NextDeadline& deadline) {
   return stored_height_ == applied_height_ && !is_log_read_pending_ && (is_log_gap_reached_ || !is_replay_required());
 }
 
+std::optional<std::uint64_t> CatchUp::estimate_stored_bytes() const {
+  if (applied_height_ >= stored_log_height_ || is_log_gap_reached_) return std::nullopt;
+  return history_bytes_ / stored_log_height_.value * (stored_log_height_.value - applied_height_.value);
+}
+
 bool CatchUp::needs_snapshot(NextDeadline& deadline) {
   if (check_stall(deadline)) return true;
   // A snapshot can be faster even than the execution of the blocks that are already downloaded.
@@ -190,7 +196,8 @@ bool CatchUp::needs_snapshot(NextDeadline& deadline) {
     return false;
   }
   gap_poll_.note_target_height(lag_.get_target_height());
-  const std::optional<bool> is_gap_large = gap_poll_.is_gap_large({applied_height_, unstored_bytes_}, deadline);
+  const std::optional<bool> is_gap_large =
+      gap_poll_.is_gap_large({applied_height_, unstored_bytes_, estimate_stored_bytes()}, deadline);
   if (is_gap_large) first_request_time_ = deadline.get_now();
   if (!is_gap_large.value_or(false)) return false;
   is_snapshot_deferred_ = is_replay_required();

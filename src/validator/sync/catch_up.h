@@ -64,6 +64,8 @@ class CatchUp {
   [[nodiscard]] Duration get_stall_timeout() const;
   // Returns whether the blocks seem to be unavailable.
   bool check_stall(NextDeadline& deadline);
+  // For CatchUpPosition::stored_bytes.
+  [[nodiscard]] std::optional<std::uint64_t> estimate_stored_bytes() const;
   [[nodiscard]] bool needs_snapshot(NextDeadline& deadline);
   void advance_blocks(NextDeadline& deadline);
   void stop_block_download();
@@ -91,6 +93,7 @@ class CatchUp {
 
   // The highest commit that the disk held at the start.
   Height stored_log_height_;
+  std::uint64_t history_bytes_ = 0;           // See StorageOpened.
   std::vector<HeightRange> missing_results_;  // See StorageOpened.
   bool is_snapshot_deferred_ = false;
   bool is_log_read_pending_ = false;

@@ -13,7 +13,8 @@ constexpr double kMinMeasuredGapFraction = 1.0 / 8;
 void GapPoll::add_answer(PeerIndex peer, const GapResponse& response) {
   answers_[peer] = response;
   block_holders_.erase(peer);
-  if (response.gap_bytes > 0 && !is_answer_large(response)) block_holders_.insert(peer);
+  if (response.gap_bytes > 0 && response.gap_bytes != GapResponse::kUnavailableBytes && !is_answer_large(response))
+    block_holders_.insert(peer);
 }
 
 std::optional<bool> GapPoll::is_gap_large(CatchUpPosition position, NextDeadline& deadline) {
@@ -42,11 +43,14 @@ std::optional<bool> GapPoll::is_gap_large(CatchUpPosition position, NextDeadline
 }
 
 bool GapPoll::is_answer_large(const GapResponse& answer) const {
-  if (answer.gap_bytes == GapResponse::kUnavailableBytes) return true;
+  // The node needs no peer for the blocks in its own log.
+  const bool is_unavailable = answer.gap_bytes == GapResponse::kUnavailableBytes;
+  if (is_unavailable && !position_.stored_bytes) return true;
   // A follower that archives what its upstreams prune takes their blocks in order, however many. After a snapshot it
   // would need their results too, and share its link with the new blocks. A validator must vote again soon instead.
   if (!is_validator() && retention_.is_longer_than(answer.retention)) return false;
   const std::uint64_t max_gap_bytes = std::max(context_.options.snapshot_sync_gap_bytes, snapshot_bytes_);
+  if (is_unavailable) return *position_.stored_bytes > max_gap_bytes;
   if (answer.gap_bytes > max_gap_bytes) return true;
 
   const Height after_height = std::min(position_.applied_height, answer.executed_height);

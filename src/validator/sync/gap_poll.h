@@ -11,6 +11,8 @@ namespace furrow::sync {
 struct CatchUpPosition {
   Height applied_height;             // The last block that needs no download.
   std::uint64_t unstored_bytes = 0;  // The window bytes of the blocks up to it that wait for execution or storage.
+  // An estimate of the blocks above it that the node's own log holds, if that has the next one.
+  std::optional<std::uint64_t> stored_bytes;
 };
 
 // Asks all peers how much log is missing and how large their snapshot is. The answers cannot be verified, so only their

@@ -149,10 +149,11 @@ bool HistorySources::has_enough_answers(NextDeadline& deadline) const {
 void HistorySources::report_lost_ranges(std::vector<HeightRange> lost_ranges) {
   const auto unpruned_ranges = subtract_height_ranges(lost_ranges, {HeightRange{.last = get_pruned_height()}});
   for (const HeightRange& range : subtract_height_ranges(unpruned_ranges, lost_ranges_)) {
-    log_message(LogLevel::warning,
-                "sync: the history lacks heights {} to {}, and none of {} connected validators serves them; only a "
-                "backup or a node that has not pruned them can restore them",
-                range.after + 1, range.last, context_.links.get_connected_peers().size());
+    log_message(
+        LogLevel::warning,
+        "sync: the history lacks heights {} to {}, and none of {} connected validators serves them; unless this "
+        "node has every block up to them, only a backup or a node that has not pruned them can restore them",
+        range.after + 1, range.last, context_.links.get_connected_peers().size());
   }
   if (const Height height = find_highest_height(lost_ranges, peer_pruned_height_); height > pruned_height_) {
     pruned_height_ = height;

@@ -49,6 +49,10 @@ class HistorySources {
   void finish_step(const Step& step, const StepOutcome& outcome, MonotonicTime now);
 
   [[nodiscard]] const std::vector<HeightRange>& get_gaps() const { return gaps_; }
+  // The gaps that no peer serves, and that no retention limit explains.
+  [[nodiscard]] std::vector<HeightRange> list_lost_ranges() const {
+    return subtract_height_ranges(find_common_heights(lost_ranges_, gaps_), {HeightRange{.last = get_pruned_height()}});
+  }
   // With `are_gaps_omitted`, set_gaps() lacks the gaps up to `height`.
   void set_pruned_height(Height height, bool are_gaps_omitted) {
     pruned_height_ = height;

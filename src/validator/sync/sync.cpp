@@ -21,7 +21,9 @@ class Sync final : public Component<SyncInput> {
  public:
   Sync(const ComponentContext& context, const Options& options) : context_{context}, options_{options} {}
 
-  void start(Instant /*now*/) override { send_status({.progress = "opening storage", .is_backfilling = true}); }
+  void start(Instant /*now*/) override {
+    send_status({.progress = "opening storage", .is_backfilling = true, .is_history_scarce = true});
+  }
 
   void handle_message(SyncInput message, Instant now) override {
     now_ = now.monotonic;
@@ -187,9 +189,11 @@ class Sync final : public Component<SyncInput> {
 
   void report_status(NextDeadline& deadline) {
     const auto get_flags = [](const SyncStatus& status) {
-      return std::tuple{status.is_syncing, status.is_saving_state, status.is_backfilling};
+      return std::tuple{status.is_syncing, status.is_saving_state, status.is_backfilling, status.is_history_scarce};
     };
     SyncStatus status = compute_status();
+    const std::size_t holder_count = 1 + server_.get_history_holders().count_peers(links_, deadline);
+    status.is_history_scarce = status.is_backfilling || holder_count < context_.chain.get_quorum_size();
     if (status == status_) return;
     if (get_flags(status) == get_flags(status_) && !deadline.poll_timer(next_progress_time_)) return;
     next_progress_time_ = deadline.get_now() + kProgressInterval;
@@ -205,6 +209,7 @@ class Sync final : public Component<SyncInput> {
   }
 
   void send_status(SyncStatus status) {
+    if (status.is_history_scarce != status_.is_history_scarce) context_.outbox.send<ConsensusInput>(status);
     status_ = std::move(status);
     // The mempool needs only execution to have caught up.
     const SyncStatus mempool_status{status_.is_syncing && !status_.is_saving_state, status_.target_height,

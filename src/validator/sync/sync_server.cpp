@@ -48,12 +48,20 @@ void SyncServer::handle_message(PeerIndex peer, ServingQueue::Message message) {
 void SyncServer::handle_renewal(PeerIndex peer, SnapshotRenewal renewal, MonotonicTime now) {
   snapshots_.renew_pin(peer, renewal.height, now);
   leases_.renew_lease(peer, now);
+  record_gap(peer, now);
+}
+
+void SyncServer::record_gap(PeerIndex peer, MonotonicTime now) {
+  if (chain_.is_validator(peer)) holders_.record_gap(peer, now);
 }
 
 void SyncServer::handle_served(HistoryServed served, MonotonicTime now) {
   if (auto* const history = std::get_if<HistoryResponse>(&served.response); history != nullptr && pending_read_) {
     const PeerIndex peer = pending_read_->peer;
-    if (!history->ranges.empty()) leases_.set_lease(peer, history->ranges.front().after, now);
+    if (!history->ranges.empty()) {
+      leases_.set_lease(peer, history->ranges.front().after, now);
+      record_gap(peer, now);
+    }
     // A validator asks this node's sources itself, and two validators must not wait for each other.
     if (is_backfilling_ && !chain_.is_validator(peer)) history->is_final = false;
     history->pruned_height = pruned_height_;
@@ -102,6 +110,7 @@ void SyncServer::serve_message(PeerIndex peer, CommitQuery query, MonotonicTime 
 
 void SyncServer::serve_message(PeerIndex peer, SnapshotQuery query, MonotonicTime now) {
   snapshots_.handle_query(peer, query, now);
+  record_gap(peer, now);
   charge_peer(peer, 0, now);
 }
 

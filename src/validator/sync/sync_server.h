@@ -3,6 +3,7 @@
 #include <set>
 
 #include "common/token_bucket.h"
+#include "sync/history_holders.h"
 #include "sync/history_leases.h"
 #include "sync/options.h"
 #include "sync/serving_queue.h"
@@ -30,6 +31,7 @@ class SyncServer {
   void advance(NextDeadline& deadline);
 
   [[nodiscard]] SnapshotServer& get_snapshot_server() { return snapshots_; }
+  [[nodiscard]] HistoryHolders& get_history_holders() { return holders_; }
 
  private:
   struct PendingRead {
@@ -41,6 +43,7 @@ class SyncServer {
   void serve_message(PeerIndex peer, SnapshotQuery query, MonotonicTime now);
   void serve_message(PeerIndex peer, SyncRequest request, MonotonicTime now);
   void update_retained_height(NextDeadline& deadline);
+  void record_gap(PeerIndex peer, MonotonicTime now);
   void announce_commit(std::span<const PeerIndex> peers);
   // Answers the request of pending_read_.
   void finish_read(SyncResponseBody body, std::uint64_t cost_bytes, MonotonicTime now);
@@ -53,6 +56,7 @@ class SyncServer {
   Metric& refused_requests_;
   TokenBucket pacer_;
   SnapshotServer snapshots_;
+  HistoryHolders holders_;
   HistoryLeases leases_;
   std::optional<Height> retained_height_;
   ServingQueue queue_;

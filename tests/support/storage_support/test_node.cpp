@@ -34,8 +34,8 @@ TestNode::TestNode(const TestNetwork& network, PeerIndex self, std::shared_ptr<s
       std::type_identity, mp_list<StorageInput, HistoryReaderInput, SnapshotWriterInput, SnapshotReaderInput>>>(
       start_component);
   if (parts == Parts::storage_sync_execution) {
-    boost::mp11::mp_for_each<
-        mp_transform<std::type_identity, mp_list<ExecutionInput, BatchCheckerInput, HasherInput, SyncInput>>>(
+    boost::mp11::mp_for_each<mp_transform<
+        std::type_identity, mp_list<ExecutionInput, BatchCheckerInput, HasherInput, SyncInput, ReplayerInput>>>(
         start_component);
   }
   paused_index_ = paused_index;

@@ -182,6 +182,108 @@ TEST_F(HistoryTest, ReplayRewritesDamagedResultsThatAnIndexStillLists) {
   EXPECT_EQ(find_difference({{0}, chain.get_height()}), "");
 }
 
+// The results of the listed commits are damaged on the client's disk, below its snapshot, and no peer has them.
+class DamagedResultsTest : public HistoryTest {
+ protected:
+  void damage_results(const std::vector<std::size_t>& commit_indexes) {
+    options.storage = {.segment_bytes = 1, .min_compaction_gain_percent = 100};
+    options.storage.snapshot_interval_blocks = 10;
+    connect_and_catch_up();
+    for (int index = 0; index < 60; ++index) apply_commit(*client, chain.append_commit({}));
+    server.reset();
+    start_server();
+    run_for(10s);
+    restart_client();
+    ASSERT_GT((get_last_message<SyncInput, StorageOpened>().snapshot->certificate->get_committed_height()), Height{40});
+    auto image = disk.copy_image();
+    for (const std::size_t index : commit_indexes)
+      flip_bit_within(image, encode(chain.commits[index].blocks[0].results->pages));
+    disk.restore_image(image);
+    behaviors[1] = behaviors[2] = behaviors[3] = deny_history;
+  }
+  [[nodiscard]] std::size_t count_recomputed_commits() const {
+    return client->list_messages<ReplayerInput, BackfillStored>().size();
+  }
+};
+
+TEST_F(DamagedResultsTest, AreRecomputedWhileTheNodeRuns) {
+  damage_results({3, 35});
+  connect_and_catch_up();
+  wait_until([this] { return count_recomputed_commits() >= 2; });
+  EXPECT_EQ(find_difference({{0}, chain.get_height()}), "");
+  run_for(5s);
+  EXPECT_EQ(count_lost_heights(), 0);
+  const std::size_t message_count = client->list_messages<ReplayerInput, StoredBlocksRead>().size();
+  run_for(30s);
+  EXPECT_EQ((client->list_messages<ReplayerInput, StoredBlocksRead>().size()), message_count);
+  disk.lose_power();
+  restart_client();
+  EXPECT_EQ(find_difference({{0}, chain.get_height()}), "");
+}
+
+TEST_F(DamagedResultsTest, AreRecomputedOnceADamagedEarlierBlockIsDownloaded) {
+  damage_results({30});
+  auto image = disk.copy_image();
+  flip_bit_within(image, encode(chain.commits[3].blocks[0].committed.full_block.batches[0]));
+  disk.restore_image(image);
+  behaviors[1] = behaviors[2] = behaviors[3] = [](SyncPeerMessage& message) {
+    if (auto* const history = find_response_body<HistoryResponse>(message))
+      history->ranges = intersect_height_ranges(history->ranges, {.last = Height{10}});
+    return 0s;
+  };
+  connect_and_catch_up();
+  wait_until([this] { return count_recomputed_commits() >= 1; });
+  EXPECT_EQ(find_difference({{0}, chain.get_height()}), "");
+}
+
+TEST_F(HistoryTest, OwnLogIsReplayedUpToTheThresholdAlthoughPeersHavePrunedIt) {
+  chain.append_commits(60, {});
+  connect_and_catch_up();
+  auto image = disk.copy_image();
+  image.erase("snapshot");
+  behaviors[1] = behaviors[2] = behaviors[3] = [](SyncPeerMessage& message) {
+    if (auto* const gap = find_response_body<GapResponse>(message)) gap->gap_bytes = GapResponse::kUnavailableBytes;
+    return 0s;
+  };
+  const auto is_snapshot_downloaded = [&](std::uint64_t max_gap_bytes) {
+    options.sync = {.window_bytes = 1, .snapshot_sync_gap_bytes = max_gap_bytes};
+    set_links(false);
+    client.reset();
+    disk.restore_image(image);
+    client.emplace(chain.network, 0, disk.open_file_system(), options, TestNode::Parts::storage_sync_execution, now,
+                   boost::mp11::mp_find<Envelope, ExecutionInput>::value);
+    set_links(true);
+    run_for(5s);
+    return count_requests<SnapshotPieceRequest>() > 0;
+  };
+  EXPECT_FALSE(is_snapshot_downloaded(1'000'000'000));
+  EXPECT_TRUE(is_snapshot_downloaded(1));
+}
+
+TEST_F(HistoryTest, HistoryIsScarceUnlessTheNodeAndAQuorumHoldIt) {
+  const auto is_scarce = [this] { return get_last_message<ConsensusInput, SyncStatus>().is_history_scarce; };
+  const auto ask_for_history = [this](PeerIndex peer) {
+    const SyncRequest request{1, HistoryRequest{std::vector{HeightRange{.last = Height{5}}}}};
+    client->process_message<SyncInput>(FromPeer<SyncPeerMessage>{peer, request});
+    std::erase_if(client->peer_messages, [](auto& sent) { return std::holds_alternative<SyncResponse>(sent.second); });
+    run_for(100ms);
+  };
+  chain.append_commits(20, {});
+  behaviors[1] = behaviors[2] = behaviors[3] = withhold_results;
+  catch_up_by_snapshot();
+  run_for(2s);
+  EXPECT_TRUE(is_scarce());
+  behaviors.clear();
+  wait_until([&] { return !is_scarce(); });
+  EXPECT_EQ(find_difference({{0}, chain.get_height()}), "");
+
+  ask_for_history(1);
+  EXPECT_FALSE(is_scarce());
+  ask_for_history(2);
+  EXPECT_TRUE(is_scarce());
+  wait_until([&] { return !is_scarce(); });
+}
+
 TEST_F(HistoryTest, AnnouncedCertificateIsPassedToConsensus) {
   chain.append_commit({});
   connect_and_catch_up();
@@ -250,6 +352,7 @@ TEST_F(HistoryTest, FalseClaimDelaysCompletionOnceAndBriefly) {
   chain.append_commits(20, {});
   behaviors = {{1, withhold_results}, {2, deny_history}, {3, deny_history}};
   catch_up_by_snapshot();
+  client->pause_component<ReplayerInput>();
   EXPECT_LT(wait_until_complete(), 2 * HistorySources::kMaxDebt);
   for (int index = 0; index < 600; ++index) {
     if (index % 100 == 0) {
@@ -357,12 +460,16 @@ TEST_F(HistoryTest, LostResultBlocksNeitherItsOwnBlockNorTheRestOfItsCommit) {
   for (const ExecutedBlock& block : damaged_blocks) flip_bit_within(image, encode(block.results->pages));
   restart_server(image);
   run_for(1s);
+  server->pause_component<ReplayerInput>();
   catch_up_by_snapshot();
+  client->pause_component<ReplayerInput>();
   wait_until_complete();
   for (const ExecutedBlock& block : chain.list_blocks())
     EXPECT_TRUE(client->get_history()->read_block(block.committed.header.height));
   run_for(1s);
   EXPECT_EQ(get_status().missing_height_count, damaged_blocks.size());
+  client->resume_components();
+  wait_for_backfill();
 }
 
 TEST_F(HistoryTest, ClaimedHeightThatNoPeerServesDoesNotBlockOlderOnes) {

@@ -69,6 +69,12 @@ void submit_change(Environment& environment, NoParameters /*parameters*/, const 
       share->charge_invalid_input(size_bytes, read_monotonic_time());
       return respond(make_error_response(ErrorCode::malformed, verified.error().message));
     }
+    // Leaders would hold it, and the replaced validator would refuse orders meanwhile.
+    if (environment.sync.is_history_scarce && !list_replaced_indexes(verified->change).empty()) {
+      return respond(make_error_response(ErrorCode::syncing,
+                                         "no key is replaced until this validator and a quorum hold the history; "
+                                         "wait until their /readyz succeeds"));
+    }
     HttpResponse response =
         make_json_response(AcceptedChange{hash_change(environment.context.chain.get_id(), verified->change)});
     response.status = 202;

@@ -1,0 +1,38 @@
+# Keeping the last copy of a result
+
+Status: current.
+
+## Problem
+
+Two documented procedures lost committed results: [replacing validators](bugs/replacements-lost-history.md), and [repairing damaged results](bugs/damaged-results-not-recomputed.md). Both relied on the operator.
+A fix could add no peer message, because nodes of 0.5.0 must still take part. The rejected options were not built.
+
+## Replacements
+
+| Option | Verdict |
+|---|---|
+| Only a stricter documented step | One impatient operator still loses the history |
+| Report `voting` only after the backfill | The same, and monitoring would count a voter as down for hours |
+| Keep the links to a replaced key until its history is copied | A stolen key would keep its access, and the operator can still stop that node |
+| A validator that is backfilling refuses the closing block | Each leader would propose it and lose its term, for the whole backfill. Faulty validators could cause that by withholding their votes |
+| **Validators hold the change until a quorum has the history** | Chosen |
+
+A validator that lacks history already asks every peer for it each second, in 0.5.0 too. So a peer is a holder if it is connected, and for 5 s has asked neither for a snapshot nor for heights that this node has. A validator that is
+itself backfilling cannot tell, and holds the change. A quorum of holders has f + 1 honest ones, and one change replaces at most max(1, f/3) keys, so an honest copy remains. Up to f false requests block nothing while the others are complete.
+
+The gateway refuses such a change, which gives the operator the cause and spares the replaced validator its drain. Leaders check again, for changes that were submitted together.
+
+Three limits remain. A faulty leader, or one of 0.5.0, can propose a signed change early. A validator that prunes counts as a holder of what it retains, so the only archive among the validators is not protected. And no node can keep an operator from
+erasing its disk. The documented steps cover all three.
+
+## Damaged results
+
+| Option | Verdict |
+|---|---|
+| Restart, and replay from genesis in the node's own state | The node is down for the whole replay, and all nodes that share the damage at once |
+| Keep older snapshots to start from | It needs a new disk format, and a snapshot every few hours for ever |
+| Replay on the history reader's thread | It would delay the peers that are catching up |
+| **A component of its own, with a second state** | Chosen. It shares `OfflineExecution` with `furrow inspect` |
+
+Sync names the heights that no peer serves and whose blocks are all stored. The replayer reads 1 MiB at a time, and stores results only once they match the certified header. A mismatch ends the replay, not the node.
+The time grows with the height of the damage, and a restart begins again. A node that has pruned its first blocks cannot recompute anything below its snapshot.

@@ -1,0 +1,47 @@
+"""A key is replaced only while a quorum holds the history."""
+
+import shutil
+import signal
+
+from fault_run import SMALL_STORAGE_ARGUMENTS
+from governance import Operators
+from localnet import ExitCode, wait_until
+
+
+def wait_until_voting(validator):
+    wait_until(lambda: (validator.try_fetch_json("/v1/status") or {}).get("voting"), "the validator votes")
+
+
+def restart_without_history(validator):
+    """The validator keeps only its snapshot, and downloads almost nothing below it."""
+    wait_until(lambda: validator.fetch_metrics()["furrow_storage_snapshot_height"] >= 8, "it has a snapshot")
+    validator.kill_process(signal.SIGTERM)
+    for path in validator.data_directory.iterdir():
+        if path.name != "snapshot":
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+    validator.command = [*validator.command, "--set=sync.backfill_bytes_per_s=1"]
+    validator.restart_process()
+    wait_until_voting(validator)
+
+
+def test_replacement_waits_until_a_quorum_has_the_history(start_localnet):
+    localnet = start_localnet(*SMALL_STORAGE_ARGUMENTS)
+    operators, backfilling_validators = Operators(localnet), localnet.validators[2:]
+    key_file, public_key = operators.create_key()
+    proposal_file = operators.propose_change({"update_validators": [{"index": 0, "public_key": public_key}]})
+    operators.sign_proposal(proposal_file, [*operators.key_files, key_file])
+    for validator in backfilling_validators:
+        restart_without_history(validator)
+    for validator in backfilling_validators:
+        wait_until(lambda node=validator: node.fetch_json("/v1/status")["missing_height_count"] > 0, "it finds the gap")
+
+    result = localnet.run_client(
+        "governance", "submit", proposal_file, "--timeout-s", 2, expected_exit_code=ExitCode.RESOURCE_UNAVAILABLE
+    )
+    assert "a quorum hold the history" in result.stderr
+
+    for validator in backfilling_validators:
+        validator.command = validator.command[:-1]
+        validator.restart_process()
+        wait_until_voting(validator)
+    assert "Epoch 1 has the id" in localnet.run_client("governance", "submit", proposal_file).stdout
