@@ -403,6 +403,7 @@ TEST_F(CatchUpTest, LostHistoryIsReportedUntilAPeerHasItAndDoesNotBlockOlderGaps
     server.emplace(chain.network, 0, server_disk.open_file_system(), server_options,
                    TestNode::Parts::storage_sync_execution, now);
     if (expected_count == 1) restart_client();
+    client->pause_component<ReplayerInput>();
     set_links(true);
     run_for(30s);
     EXPECT_EQ(client->metrics.get_gauge("sync_lost_heights", "").get(), expected_count);
