@@ -228,6 +228,24 @@ TEST_F(CompactionTest, RecycledSegmentNeverShowsItsOldRecords) {
   }
 }
 
+TEST_F(CompactionTest, CrashAtASegmentChangeLeavesNoDamagedFile) {
+  options.storage.segment_bytes = 12'000;
+  chain.append_commits(70, {});
+  restart_node();
+  std::size_t count = 0;
+  while (!disk.copy_image().contains(kRecycledSegmentFileNames[0]))
+    store_commits(std::span{chain.commits}.subspan(count++, 1));
+  for (std::uint64_t operation_count = 0; operation_count < 250; ++operation_count) {
+    restart_from_image({});
+    for (std::size_t index = 0; index < chain.commits.size() && !node->stop_error; ++index) {
+      if (index == count) disk.fail_operations_from(disk.get_operation_count() + operation_count);
+      store_commits(std::span{chain.commits}.subspan(index, 1));
+    }
+    restart_node();
+    ASSERT_THAT(list_file_names(disk.copy_image(), ".damaged"), IsEmpty()) << operation_count;
+  }
+}
+
 TEST_F(CompactionTest, TwoRecycledSegmentsGiveTwoSparesWithoutZeroing) {
   const auto file_system = disk.open_file_system();
   Catalog catalog{{file_system}};

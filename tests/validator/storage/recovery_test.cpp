@@ -280,6 +280,15 @@ TEST_F(RecoveryTest, SegmentWithoutAFileHeaderIsKeptUnderAnotherName) {
   EXPECT_THAT(disk.copy_image(), Contains(::testing::Pair(name + ".damaged", image.at(name))));
 }
 
+TEST_F(RecoveryTest, SegmentOfZerosIsRemoved) {
+  restart_node();
+  auto image = disk.copy_image();
+  image["0000000009.log"] = Bytes(3 * kMebibyte / 2);
+  restart_from_image(image);
+  ASSERT_FALSE(node->stop_error);
+  EXPECT_THAT(list_file_names(disk.copy_image(), ".damaged"), ::testing::IsEmpty());
+}
+
 TEST_F(RecoveryTest, FilesHaveAFormatVersionThatReleasesWithEarlierRulesRefuse) {
   constexpr std::size_t kFormatVersionOffset = 8;
   restart_node();
