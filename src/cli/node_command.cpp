@@ -1,6 +1,11 @@
 #include "cli/node_command.h"
 
+#include <sys/resource.h>
+
+#include <fstream>
+
 #include "common/standard_error.h"
+#include "node/stop_signals.h"
 
 namespace furrow::cli {
 namespace {
@@ -20,6 +25,21 @@ Result<node::NodeConfig> read_config(const NodeArguments& arguments) {
   return config;
 }
 
+// Each state reserves about 170 GiB of writable address space. A failure to reserve it aborts the process, and the
+// further states of a restore or a replay may come long after the start.
+Result<void> check_address_space() {
+  constexpr rlim_t kMinLimitBytes = rlim_t{1} << 40U;
+  for (const auto& [resource, command] : {std::pair{RLIMIT_AS, "ulimit -v"}, {RLIMIT_DATA, "ulimit -d"}}) {
+    if (rlimit limit{}; getrlimit(resource, &limit) == 0 && limit.rlim_cur < kMinLimitBytes) {
+      return make_error("`{}` is {} bytes; expected unlimited or at least {}, which the node reserves but does not use",
+                        command, limit.rlim_cur, kMinLimitBytes);
+    }
+  }
+  if (int mode = 0; std::ifstream{"/proc/sys/vm/overcommit_memory"} >> mode && mode == 2)
+    return make_error("vm.overcommit_memory is 2; expected 0 or 1, because the node reserves more memory than it uses");
+  return {};
+}
+
 ExitCode get_exit_code(StopReason reason) {
   if (reason == StopReason::unsupported_rules) return ExitCode::unsupported_rules;
   return reason == StopReason::storage_failure ? ExitCode::storage_failure : ExitCode::state_divergence;
@@ -27,6 +47,9 @@ ExitCode get_exit_code(StopReason reason) {
 
 void run_node_command(const NodeArguments& arguments, const node::OutboxDecorator& decorate_outbox) {
   constexpr ExitCode kBadInput = ExitCode::configuration_error;
+  // SIGHUP would end the process while it reads its files. It stays pending until run_node() takes it.
+  const node::ReloadSignal reload_signal;
+  unwrap_or_fail(check_address_space(), kBadInput);
   const node::NodeConfig config = unwrap_or_fail(read_config(arguments), kBadInput);
   const node::NodeIdentity identity = unwrap_or_fail(node::read_node_identity(config), kBadInput);
   const auto failure = node::run_node(config, identity, [&] { return read_config(arguments); }, decorate_outbox);
