@@ -161,7 +161,8 @@ TEST(EpochFaultTest, AnAbsentSuccessorCountsAsOneFault) {
   Operators operators{run.cluster};
   run.cluster.set_isolated(1, true);
   Operators::submit_change(run.cluster.get_host(0), operators.sign_key_change(1, false));
-  expect_epoch(run, 1);
+  run.cluster.expect_progress("host 0 starts epoch 1", 20s,
+                              [&] { return run.cluster.get_host(0).get_consensus_chain().get_epoch().number == 1; });
   Operators::submit_change(run.cluster.get_host(0), sign_rename(operators, "north"));
   expect_epoch(run, 2);
   run.cluster.expect_new_commit({&run.cluster.get_host(0)});
