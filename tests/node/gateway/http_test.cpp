@@ -43,6 +43,12 @@ TEST_F(HttpTest, AcceptsEachFormOfATarget) {
     EXPECT_EQ(send_get(port, target).get_field("/code"), "malformed") << target;
 }
 
+TEST_F(HttpTest, ServesAPageWithAnyQueryThatBrowsersSend) {
+  for (const char* target : {"/trade.html?source=a|b", "/?a[0]={^`\\}", "/?discount=10%", "/?a=%zz%4"})
+    EXPECT_EQ(send_get(port, target).status, 200) << target;
+  EXPECT_EQ(send_get(port, "/v1/markets/0/book?depth=5%").get_field("/code"), "malformed");
+}
+
 TEST_F(HttpTest, WaitsForTheFinalStatusOnRequest) {
   const EncodedRequest request = validator.make_request();
   auto response = std::async(send_post, port, "/v1/requests?wait=true", format_request(request));

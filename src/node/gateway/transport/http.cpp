@@ -1,5 +1,6 @@
 #include "gateway/transport/http.h"
 
+#include <boost/url/grammar/hexdig_chars.hpp>
 #include <boost/url/parse.hpp>
 
 #include "gateway/transport/frame_json.h"
@@ -16,8 +17,31 @@ HttpResponse make_frame_response(const ServerFrame& frame, std::optional<Height>
   return response;
 }
 
+namespace {
+
+// Browsers leave these characters, and a % without two hexadecimal digits, unescaped in a query. RFC 3986 does not.
+std::string escape_browser_query(std::string_view target) {
+  constexpr std::string_view kUnescaped = "[\\]^`{|}";
+  const std::size_t query_offset = std::min(target.find('?'), target.size());
+  std::string escaped{target.substr(0, query_offset)};
+  for (std::string_view rest = target.substr(query_offset); !rest.empty(); rest.remove_prefix(1)) {
+    const bool is_escape =
+        rest.size() >= 3 && std::ranges::all_of(rest.substr(1, 2), boost::urls::grammar::hexdig_chars);
+    if (rest[0] == '%' ? !is_escape : kUnescaped.find(rest[0]) != std::string_view::npos) {
+      escaped += fmt::format("%{:02X}", static_cast<unsigned char>(rest[0]));
+    } else {
+      escaped += rest[0];
+    }
+  }
+  return escaped;
+}
+
+}  // namespace
+
 Result<Target> parse_target(std::string_view text) {
-  const auto url = text.starts_with('/') ? boost::urls::parse_origin_form(text) : boost::urls::parse_absolute_uri(text);
+  const std::string escaped = escape_browser_query(text);
+  const auto url =
+      text.starts_with('/') ? boost::urls::parse_origin_form(escaped) : boost::urls::parse_absolute_uri(escaped);
   if (!url) return make_error("invalid request target; expected a percent-encoded path or absolute URL");
   Target target{{url->segments().begin(), url->segments().end()}};
   if (!target.segments.empty() && target.segments.back().empty()) target.segments.pop_back();
