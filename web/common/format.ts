@@ -8,12 +8,12 @@ const PAUSE_CAUSES: Record<string, string> = {
   mark_lagging: "its mark price is moving to the oracle price",
   disputed: "one oracle reports a price gap that the others have not answered",
   halted: "the operators have halted it",
-  delisted: "it is delisted",
 };
 
-/** Returns why the market with this `state` is paused, or "". */
+/** Returns why the market with this `state` is paused, or "". A delisted market does not count as paused. */
 export function describePause(state: { status: string } | null | undefined): string {
-  return !state || state.status === "active" ? "" : (PAUSE_CAUSES[state.status] ?? `its status is ${state.status}`);
+  if (!state || state.status === "active" || state.status === "delisted") return "";
+  return PAUSE_CAUSES[state.status] ?? `its status is ${state.status}`;
 }
 
 /** Returns what restricts trading in a market, or "". `delistingTimeMs` is 0 without a delisting. */

@@ -93,7 +93,7 @@ function describeCondition(outage: string, isMarketCurrent: boolean): [string, s
   if (feed.isPolling) return ["degraded", "WebSocket failed; polling market data each second"];
   if (!feed.hasAllTrades() || feed.history.isTruncated)
     return ["degraded", "accepting orders; recent trades are incomplete"];
-  const states = listMarketStates();
+  const states = listMarketStates().filter((state) => state.status !== "delisted");
   const pausedCount = states.filter(describePause).length;
   return pausedCount
     ? ["degraded", `accepting orders; ${pausedCount} of ${states.length} markets paused`]
@@ -109,8 +109,11 @@ function describeMissingTrades(): string {
 
 function showMarketOptions(): void {
   const states = listMarketStates();
-  const createOption = ({ symbol }: MarketConfig, index: number) =>
-    createElement("option", "", describePause(states[index]) ? `${symbol} (paused)` : symbol);
+  const createOption = ({ symbol }: MarketConfig, index: number) => {
+    const state = states[index];
+    const suffix = state?.status === "delisted" ? " (delisted)" : describePause(state) ? " (paused)" : "";
+    return createElement("option", "", symbol + suffix);
+  };
   setContent("market", ...listMarkets().map(createOption));
 }
 

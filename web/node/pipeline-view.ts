@@ -68,8 +68,14 @@ function createBlock(block: Block, validators: Validator[]): HTMLElement {
   return element;
 }
 
+// The fault is then more likely this node's than that of all the others.
+function isIsolated(status: Status): boolean {
+  return !status.is_follower && status.connected_peer_count === 0;
+}
+
 // A follower has links only to its upstreams, and knows nothing about the other validators.
-function describeLink(validator: Validator): string {
+function describeLink(validator: Validator, status: Status): string {
+  if (isIsolated(status)) return "no link";
   if (validator.is_link_up === null) return "no direct link";
   if (validator.is_link_up) return formatMicroseconds(validator.round_trip_us);
   return validator.link_state_age_ms === null ? "down" : `down for ${formatDuration(validator.link_state_age_ms)}`;
@@ -79,13 +85,14 @@ function createValidator(validator: Validator, index: number, status: Status, is
   const isSelf = index === status.validator;
   const isUpstream = status.is_follower && validator.is_link_up !== null;
   const roles = [
-    index === status.leader && "leader",
+    index === status.leader && (isSelf || !isIsolated(status)) && "leader",
     validator.is_demoted && "demoted",
     validator.has_equivocated && "equivocated",
     isUpstream && "upstream",
   ].filter(Boolean);
-  const details = [...roles, isSelf ? "this validator" : describeLink(validator)].join(", ");
-  const linkState = isSelf || validator.is_link_up ? "up" : validator.is_link_up === null ? "unknown" : "down";
+  const details = [...roles, isSelf ? "this validator" : describeLink(validator, status)].join(", ");
+  const isUnknown = validator.is_link_up === null || isIsolated(status);
+  const linkState = isSelf || validator.is_link_up ? "up" : isUnknown ? "unknown" : "down";
   const children = isTile
     ? [String(index)]
     : [createElement("span", "name", validator.name), createElement("span", "", details)];
@@ -104,6 +111,8 @@ function createValidator(validator: Validator, index: number, status: Status, is
 function describeConnections(status: Status, validators: Validator[]): string {
   const upstreamCount = validators.filter((validator) => validator.is_link_up !== null).length;
   if (status.is_follower) return `${status.connected_peer_count} of ${upstreamCount} upstreams connected.`;
+  if (isIsolated(status) && validators.length > 1)
+    return "This node has no link, so the others' state is unknown. It may be cut off, or its key replaced: see its log.";
   const quorumSize = validators.length - Math.floor((validators.length - 1) / 3);
   return `${status.connected_peer_count + 1} of ${validators.length} connected; a quorum is ${quorumSize}.`;
 }

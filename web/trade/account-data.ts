@@ -1,8 +1,10 @@
-import type { Account, Client, Event, Order, PendingUpdate } from "./client.js";
-import { Feed } from "./feed.js";
+import type { Account, Client, Event, MarketState, Order, PendingUpdate, Position } from "./client.js";
+import { Feed, pollValues } from "./feed.js";
+import { followIsolatedAccounts, type IsolatedAccounts } from "./isolated-positions.js";
 
 /** The shortest time between two fetches for an account with continuous events. */
 const MIN_REFRESH_INTERVAL_MS = 200;
+const MARKET_INTERVAL_MS = 3000;
 
 export interface Portfolio {
   /** It is null if the owner has no account. */
@@ -14,6 +16,9 @@ export interface Portfolio {
 export class AccountData {
   readonly portfolio: Feed<Portfolio>;
   readonly events: Feed<unknown>;
+  readonly isolated: Feed<IsolatedAccounts>;
+  /** Empty while the account has no position. */
+  readonly markets: Feed<MarketState[]>;
   private pendingUpdates: PendingUpdate[] = [];
   private hasUpdate = true;
   private wakeRefresh: (() => void) | undefined;
@@ -26,6 +31,15 @@ export class AccountData {
   ) {
     this.events = new Feed(() => this.followEvents());
     this.portfolio = new Feed(() => this.followPortfolio());
+    this.isolated = new Feed(() => followIsolatedAccounts(client, () => this.portfolio.value?.account));
+    const fetchMarkets = async () => (this.listPositions().length > 0 ? client.fetchMarkets() : []);
+    this.markets = new Feed(() => pollValues(fetchMarkets, MARKET_INTERVAL_MS));
+  }
+
+  /** Includes the isolated ones. */
+  listPositions(): Position[] {
+    const accounts = [this.portfolio.value?.account, ...(this.isolated.value?.accounts ?? [])];
+    return accounts.flatMap((account) => account?.positions ?? []);
   }
 
   /** Returns the events of uncommitted blocks, the latest first. */

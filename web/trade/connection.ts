@@ -1,7 +1,15 @@
 /** Chooses the nodes, and gets the genesis of the pinned chain id from one of them. */
 
 import { getElement, setNotice, waitWhileVisible } from "../common/dom.js";
-import { bytesToHex, describeError, fetchGenesis, type Genesis, InvalidInputError } from "./client.js";
+import {
+  areBytesEqual,
+  bytesToHex,
+  type ClientOptions,
+  describeError,
+  fetchGenesis,
+  type Genesis,
+  InvalidInputError,
+} from "./client.js";
 import { Form } from "./forms.js";
 import { type ConnectionSettings, loadConnection, saveConnection } from "./storage.js";
 
@@ -21,6 +29,13 @@ function readSettings(form: Form): ConnectionSettings {
   const chainId = form.readText("chainId").toLowerCase();
   if (!/^([\da-f]{64})?$/.test(chainId)) throw new InvalidInputError("the chain id must have 64 hexadecimal digits");
   return { endpoints, chainId };
+}
+
+/** Returns a notice if the first node that answers serves another chain than `genesis`, or "". */
+export async function describeReplacedChain({ endpoints, genesis }: ClientOptions): Promise<string> {
+  const served = await fetchGenesis(endpoints, null).catch(() => genesis);
+  if (areBytesEqual(served.chainId, genesis.chainId)) return "";
+  return `A node now serves another chain, with the id ${bytesToHex(served.chainId)}. To use it, enter that id under Nodes.`;
 }
 
 /** Returns once a node has served the genesis. Other settings take effect through a reload. */

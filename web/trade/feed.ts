@@ -9,6 +9,8 @@ const MAX_AGE_MS = 6000;
 export class Feed<T> {
   value: T | null = null;
   error = "";
+  /** The Unix time at which `value` arrived. */
+  arrivalTimeMs = 0;
   private updateTimeMs = performance.now();
 
   constructor(openSource: () => AsyncIterable<T>, signal?: AbortSignal) {
@@ -27,6 +29,7 @@ export class Feed<T> {
           if (signal?.aborted) return;
           this.value = value;
           this.error = "";
+          this.arrivalTimeMs = Date.now();
           this.updateTimeMs = performance.now();
         }
       } catch (error) {

@@ -3,8 +3,16 @@
 import { type Child, createElement, getElement } from "../common/dom.js";
 import { formatDateTime, formatDecimal } from "../common/format.js";
 import { describeAccount, parsePublicKey } from "./account-view.js";
-import { bytesToHex, type Client, type Event, InvalidInputError } from "./client.js";
-import { createFigures, formatName, formatPrice, formatQuantity, formatTrigger } from "./figures.js";
+import {
+  bytesToHex,
+  type Client,
+  deriveSubaccountKey,
+  type Event,
+  FIRST_ISOLATED_SUBACCOUNT,
+  InvalidInputError,
+  type TriggerOrderInfo,
+} from "./client.js";
+import { createFigures, formatName, formatPrice, formatQuantity, formatTriggerOrder } from "./figures.js";
 import { Form } from "./forms.js";
 
 const MAX_LISTED_COUNT = 200;
@@ -25,6 +33,15 @@ function createList<T>(title: string, rows: T[], describeRow: (row: T) => string
   return [createElement("h3", "", `${title}: ${count}`), createElement("ol", "", ...items)];
 }
 
+function describeTriggerOrder(client: Client, order: TriggerOrderInfo): string {
+  return `Client order id ${order.clientOrderId}: ${order.side} ${formatTriggerOrder(client.getMarket(order.market), order)}`;
+}
+
+function describeSubaccount(client: Client, owner: Uint8Array, index: number): string {
+  const symbol = client.markets[index - FIRST_ISOLATED_SUBACCOUNT]?.symbol;
+  return `${symbol ? `Isolated ${symbol}` : `Subaccount ${index}`}: ${bytesToHex(deriveSubaccountKey(owner, index))}`;
+}
+
 async function findAccount(client: Client, text: string): Promise<Child[]> {
   const owner = /^\d{1,10}$/.test(text) ? await client.fetchAccountKey(Number(text)) : parsePublicKey(text);
   if (!owner) return ["The node knows no account with this id."];
@@ -39,10 +56,10 @@ async function findAccount(client: Client, text: string): Promise<Child[]> {
       const market = client.getMarket(index);
       return `${formatQuantity(market, size)} ${market.symbol}, liquidation at ${formatPrice(market, liquidationPrice)}`;
     }),
-    ...createList("Trigger orders", account.triggerOrders, (order) => {
-      const market = client.getMarket(order.market);
-      return `${order.side} ${order.quantity === null ? "the position in" : formatQuantity(market, order.quantity)} ${market.symbol}, ${formatTrigger(market, order)}`;
-    }),
+    ...createList("Subaccounts, with their own positions", account.subaccounts, (index) =>
+      describeSubaccount(client, owner, index),
+    ),
+    ...createList("Trigger orders", account.triggerOrders, (order) => describeTriggerOrder(client, order)),
     ...createList("Open orders", orders, ({ market: index, orderId, side, restingQuantity, price }) => {
       const market = client.getMarket(index);
       return `Order ${orderId}: ${side} ${formatQuantity(market, restingQuantity)} ${market.symbol} at ${formatPrice(market, price)}`;
@@ -50,9 +67,21 @@ async function findAccount(client: Client, text: string): Promise<Child[]> {
   ];
 }
 
+/** A trigger order gets an order id only when it fires, and no node indexes its other ids. */
+async function findTriggerOrder(client: Client, id: bigint): Promise<Child[]> {
+  const account = client.owner && (await client.fetchAccount());
+  const orders = account?.triggerOrders.filter(({ clientOrderId, triggerId }) =>
+    [clientOrderId, triggerId].includes(id),
+  );
+  if (orders?.length)
+    return createList("Your trigger orders, verified", orders, (order) => describeTriggerOrder(client, order));
+  return ["The node knows no order with this order id. A trigger order has none until it fires: look up its account."];
+}
+
 async function findOrder(client: Client, text: string): Promise<Child[]> {
-  const order = await client.fetchOrderStatusById(parseInteger("an order id", text));
-  if (!order) return ["The node knows no order with this id."];
+  const id = parseInteger("an order id", text);
+  const order = await client.fetchOrderStatusById(id);
+  if (!order) return findTriggerOrder(client, id);
   const market = client.getMarket(order.market);
   return createSection(`Order ${order.orderId}, unverified`, {
     Status: order.status + (order.cancelReason ? ` (${formatName(order.cancelReason)})` : ""),
@@ -99,13 +128,14 @@ export function handleLookups(client: Client): void {
   const form = new Form("lookup");
   const finders = { account: findAccount, order: findOrder, block: findBlock };
   getElement("open-lookup").onclick = () => form.openDialog();
-  form.handleSubmit(async () => {
+  form.handleSubmit(async (signal) => {
     getElement("lookup-result").replaceChildren("Searching…");
+    signal.addEventListener("abort", () => getElement("lookup-result").replaceChildren());
     let result: Child[] = [];
     try {
       result = await finders[form.readText("kind") as keyof typeof finders](client, form.readText("query"));
     } finally {
-      getElement("lookup-result").replaceChildren(...result);
+      if (!signal.aborted) getElement("lookup-result").replaceChildren(...result);
     }
   });
 }

@@ -1,5 +1,5 @@
 import { createElement, getElement, hasFrozenContent, renderRepeatedly, setContent, setNotice } from "../common/dom.js";
-import { formatDecimal } from "../common/format.js";
+import { formatDecimal, formatDuration } from "../common/format.js";
 import { AccountData } from "./account-data.js";
 import { AccountView } from "./account-view.js";
 import { logEvents, showLastActivity } from "./activity.js";
@@ -16,8 +16,8 @@ import {
   type Market,
   type Side,
 } from "./client.js";
-import { connectToChain } from "./connection.js";
-import type { Feed } from "./feed.js";
+import { connectToChain, describeReplacedChain } from "./connection.js";
+import { Feed, pollValues } from "./feed.js";
 import { handleLookups } from "./lookup.js";
 import { MarketData } from "./market-data.js";
 import { handlePanelTabs, showMarket } from "./market-view.js";
@@ -29,6 +29,9 @@ import { WithdrawalForm } from "./withdrawal-form.js";
 
 const RENDER_INTERVAL_MS = 125;
 const MAX_VALIDATORS_WITHOUT_WEB_CRYPTO = 10;
+const CHAIN_CHECK_INTERVAL_MS = 3000;
+/** An order's lifetime is 3 s by the local clock. */
+const MAX_CLOCK_LAG_MS = 1000;
 const SHOWN_CHAIN_ID_DIGITS = 8;
 
 function readSymbolInUrl(): string | null {
@@ -47,6 +50,8 @@ class TradingPage {
   private readonly orderForm: OrderForm;
   private readonly withdrawalForm: WithdrawalForm;
   private readonly marketSelect = getElement("market", HTMLSelectElement);
+  private readonly chainNotice: Feed<string>;
+  private hasStaleContent = false;
   private marketController = new AbortController();
   private marketData: MarketData;
 
@@ -76,6 +81,8 @@ class TradingPage {
       this.followMarketInUrl();
       this.orderForm.prepareExit(exitSide as Side);
     });
+    const checkChain = async () => (this.hasStaleContent ? describeReplacedChain(options) : "");
+    this.chainNotice = new Feed(() => pollValues(checkChain, CHAIN_CHECK_INTERVAL_MS));
     handlePanelTabs();
     handleLookups(client);
     handleChartInput(() => this.showMarket());
@@ -153,7 +160,7 @@ class TradingPage {
       book: [book],
       trade: [trades],
       account: accountFeeds,
-      portfolio: accountFeeds,
+      portfolio: this.accountData ? [...accountFeeds, this.accountData.isolated] : [],
     };
     for (const [name, feeds] of Object.entries(sections))
       getElement(`${name}-section`).toggleAttribute(
@@ -163,13 +170,22 @@ class TradingPage {
     const staleFeed = Object.values(sections)
       .flat()
       .find((feed) => feed.isStale);
+    this.hasStaleContent = staleFeed !== undefined;
+    const cause = staleFeed && (this.chainNotice.value || staleFeed.error || this.client.describeFailures());
     setNotice(
       "outage-notice",
-      staleFeed ? `Dimmed content is not current. ${staleFeed.error || this.client.describeFailures()}` : renderError,
+      cause ? `Dimmed content is not current. ${cause}` : renderError || this.describeClockLag(),
     );
     const [className, text] = this.describeCondition(staleFeed !== undefined || renderError !== "");
     setNotice("condition", text);
     getElement("condition").className = className;
+  }
+
+  private describeClockLag(): string {
+    const { value, arrivalTimeMs } = this.marketData.state;
+    const lagMs = value ? Number(value.timeMs) - arrivalTimeMs : 0;
+    if (lagMs <= MAX_CLOCK_LAG_MS) return "";
+    return `The local clock is ${formatDuration(lagMs)} behind the chain's, so orders can expire on arrival. Correct it.`;
   }
 
   private describeCondition(isStale: boolean): [string, string] {

@@ -2,7 +2,7 @@
 
 import { type Child, createElement } from "../common/dom.js";
 import { formatDateTime } from "../common/format.js";
-import type { Client, Event, Fill, Order, Position, Side, TriggerOrderInfo } from "./client.js";
+import type { Account, Client, Event, Fill, Order, Position, Side, TriggerOrderInfo } from "./client.js";
 import {
   createSide,
   createSigned,
@@ -16,6 +16,8 @@ import {
   formatTriggerOrder,
 } from "./figures.js";
 import { createButton } from "./forms.js";
+
+const NO_STOP_TEXT = "Add";
 
 /** The cells by the names of their columns. */
 export type Cells = Record<string, Child>;
@@ -48,7 +50,7 @@ export function describePosition(client: Client, position: Position, triggerOrde
   const stopName = stops.length > 1 ? `${stops.length} orders` : formatPrice(market, stops[0]?.triggerPrice);
   const protectedLots = stops.reduce((sum, { quantity }) => sum + (quantity ?? lots), 0n);
   const stopScope = protectedLots < lots ? ` for ${formatQuantity(market, protectedLots)}` : "";
-  const stopText = stops.length > 0 ? stopName + stopScope : "Add";
+  const stopText = stops.length > 0 ? stopName + stopScope : NO_STOP_TEXT;
   return {
     Market: createMarketLink(client, market.index),
     Size: createSide(isLong ? "buy" : "sell", `${isLong ? "long" : "short"} ${formatQuantity(market, lots)}`),
@@ -67,6 +69,13 @@ export function describePosition(client: Client, position: Position, triggerOrde
       description: `${exitSide} ${formatQuantity(market, lots)} ${market.symbol}`,
     }),
   };
+}
+
+/** The trade key cannot sign for a subaccount, so the row has no buttons. */
+export function describeIsolatedPosition(client: Client, position: Position, subaccount: Account): Cells {
+  const cells = describePosition(client, position, subaccount.triggerOrders);
+  const stops = cells["Stop-loss"] instanceof Node ? cells["Stop-loss"].textContent : null;
+  return { ...cells, "Stop-loss": !stops || stops === NO_STOP_TEXT ? "–" : stops, "": "isolated" };
 }
 
 type OrderTerms = Pick<Order, "market" | "side" | "price" | "restingQuantity" | "filledQuantity">;

@@ -1,15 +1,18 @@
 /** The tabs with the account's positions, orders and histories. */
 
-import { getElement, setContent } from "../common/dom.js";
+import { getElement, setContent, setNotice } from "../common/dom.js";
+import { formatDateTime } from "../common/format.js";
 import type { AccountData } from "./account-data.js";
 import { type Entry, listActivityRows } from "./activity.js";
 import { handleClicks } from "./clicks.js";
 import { type Account, type Action, type Client, describeError, type Side } from "./client.js";
 import { createButton } from "./forms.js";
+import { listIsolatedIndexes } from "./isolated-positions.js";
 import {
   type Cells,
   createTable,
   describeFill,
+  describeIsolatedPosition,
   describePosition,
   iterateFillRows,
   iterateFundingRows,
@@ -122,25 +125,51 @@ export class PortfolioView {
       if (status !== "pending" && height <= (account?.height ?? 0n)) this.activeRequests.delete(id);
     }
     const counts: Record<string, number | undefined> = {
-      Positions: account?.positions.length,
+      Positions: this.data?.listPositions().length,
       Orders: orders.length + (account?.triggerOrders.length ?? 0),
     };
     const createTab = (tab: string) =>
       createButton(counts[tab] ? `${tab} (${counts[tab]})` : tab, { tab }, tab === this.tab);
     setContent("tabs", ...["Positions", "Orders", ...Object.keys(HISTORIES), "Activity"].map(createTab));
     setContent("tab-note", VERIFIED_TABS.includes(this.tab) ? "Verified" : "Unverified");
+    setNotice("portfolio-notice", [...this.describeDelistings(), ...this.describeSubaccounts()].join(" "));
     const rows = account && this.listRows(account);
     const shownCount = this.showTable(new Map(rows?.slice(0, this.rowLimit)), orders.length > 0);
     const isLoading = this.data && (!this.data.portfolio.value || account);
-    const note = rows ? (shownCount === 0 ? "None." : "") : isLoading ? "Loading…" : "No account is connected.";
+    const checkedCount = this.data?.isolated.value?.checkedIndexes.length ?? 0;
+    const isPartial = this.tab === "Positions" && checkedCount < listIsolatedIndexes(account).length;
+    const note =
+      rows && !isPartial ? (shownCount === 0 ? "None." : "") : isLoading ? "Loading…" : "No account is connected.";
     setContent("portfolio-note", this.history?.error || note);
     getElement("more-rows").hidden = !rows || rows.length <= this.rowLimit;
+  }
+
+  private describeDelistings(): string[] {
+    const indexes = new Set(this.data?.listPositions().map(({ market }) => market));
+    return (this.data?.markets.value ?? [])
+      .filter(({ market, delistingTimeMs }) => indexes.has(market) && delistingTimeMs > 0n)
+      .map(
+        ({ market, delistingTimeMs }) =>
+          `${this.client.getMarket(market).symbol} is delisted at ${formatDateTime(delistingTimeMs)}, which closes your position at the mark price.`,
+      );
+  }
+
+  private describeSubaccounts(): string[] {
+    const account = this.data?.portfolio.value?.account;
+    const otherCount = (account?.subaccounts.length ?? 0) - listIsolatedIndexes(account).length;
+    return [
+      this.data?.isolated.value?.accounts.length
+        ? "An isolated position's margin and orders are not shown. Its owner key closes it: furrow order close --isolated."
+        : [],
+      otherCount > 0 ? `Subaccounts, whose positions and orders are not shown: ${otherCount}.` : [],
+    ].flat();
   }
 
   /** Returns the number of rows that it shows. */
   private showTable(currentRows: Map<string, Cells>, hasOrders: boolean): number {
     const hasButtons = this.tab === "Positions" || this.tab === "Orders";
     const rows = hasButtons ? this.layout.arrangeRows(currentRows) : currentRows;
+    getElement("portfolio").classList.toggle("wrapping", hasButtons);
     const table = createTable(rows);
     const [heading, body] = table;
     const isActive = (button: HTMLElement) => this.activeRequests.has(getButtonId(button.dataset));
@@ -172,10 +201,18 @@ export class PortfolioView {
       ];
     }
     if (!history) {
-      return account.positions.map((position) => [
+      const rows = account.positions.map((position): [string, Cells] => [
         `position ${position.market} ${position.size > 0n ? "long" : "short"}`,
         describePosition(client, position, account.triggerOrders),
       ]);
+      for (const subaccount of data?.isolated.value?.accounts ?? []) {
+        for (const position of subaccount.positions)
+          rows.push([
+            `isolated ${subaccount.id} ${position.market}`,
+            describeIsolatedPosition(client, position, subaccount),
+          ]);
+      }
+      return rows;
     }
     void history.refreshRows(client, account, this.rowLimit + 1);
     const pendingFills = this.tab === "Fills" ? pendingEvents.filter((event) => event.type === "fill") : [];

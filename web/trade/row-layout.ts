@@ -37,7 +37,7 @@ export class RowLayout {
     const rows = isHeld ? new Map([...this.rows, ...currentRows]) : currentRows;
     const keys = [...rows.keys()];
     // A notice above the table moves all of it.
-    const offsetPx = getElement(this.tableId).closest("section")?.offsetTop;
+    const offsetPx = getElement(this.tableId).parentElement?.offsetTop;
     if ([...this.rows.keys()].some((key, index) => key !== keys[index] || offsetPx !== this.offsetPx))
       this.moveTimeMs = performance.now();
     [this.rows, this.offsetPx] = [rows, offsetPx];
