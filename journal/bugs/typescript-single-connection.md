@@ -5,7 +5,7 @@ Independent, model-run tests and a review found five faults of one design: all r
 | Fault | Before | After |
 |---|---|---|
 | A connection needed a proof under 3 s old | During a leader stall, a later taker filled the order | The cancel executes first |
-| Endpoints were tried one by one | Behind 24 that drop requests, a cancel failed after 60 s | It commits after 6.5 s, with 100 validators |
+| Endpoints were tried one by one | Behind 24 that drop requests, a cancel failed after 60 s | It commits after 6.5 to 13 s with 100 validators on those cores, and after 2 s behind 33 with four |
 | The only reader awaited epoch proofs for a false certificate | An order expired after 3 s | It commits after 0.35 s |
 | Each refusal reconnected, copied all requests and ignored `retryAfterMs` | 105 connections for one refused order | One for each endpoint that is asked, and one copy of each accepted request |
 | `after` visited every pending cancel, and nothing was sent until all were signed | 19,000 cancels: the first after 15 s | The first after 0.8 s, and the last after 3.3 s |
