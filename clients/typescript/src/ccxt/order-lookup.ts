@@ -13,6 +13,9 @@ import { fetchRetainedPage } from "./paging.js";
 const CREATIONS_SHAPE = { orders: [{ orderId: "u64", createdTimeMs: "u64" }], nextCursor: "string?" } as const;
 const MIN_CREATIONS_PER_PAGE = 16;
 const MAX_CREATIONS_PER_PAGE = 1000;
+/** Most orders are recent, so the search goes back by growing strides before it bisects. */
+const FIRST_STRIDE_MS = 10_000;
+const STRIDE_FACTOR = 8;
 
 export interface OpenOrders {
   account: Account;
@@ -43,7 +46,7 @@ export async function loadOrderTimes(context: Context, account: Account, orderId
   const path = `/v1/accounts/${bytesToHex(account.owner)}/order-history`;
 
   /** Returns the highest order id in the range, or 0. */
-  async function searchRange(start: number, end: number, ids: bigint[]): Promise<bigint> {
+  async function searchRange(start: number, end: number, ids: bigint[], strideMs: number): Promise<bigint> {
     if (ids.length === 0 || start >= end) return 0n;
     const limit = Math.min(MIN_CREATIONS_PER_PAGE + ids.length, MAX_CREATIONS_PER_PAGE);
     const range = { start_ms: start, end_ms: end === Infinity ? undefined : end, limit };
@@ -59,16 +62,16 @@ export async function loadOrderTimes(context: Context, account: Account, orderId
       if (last && last.createdTimeMs !== firstTimeMs) unreadEnd = Math.min(Number(last.createdTimeMs) + 1, end - 1);
       cursor = page.nextCursor;
     }
-    const middle = start + Math.floor((unreadEnd - start) / 2);
-    const highestEarlierId = await searchRange(start, middle, missingIds);
+    const middle = Math.max(start + Math.floor((unreadEnd - start) / 2), unreadEnd - strideMs);
+    const highestEarlierId = await searchRange(start, middle, missingIds, STRIDE_FACTOR * strideMs);
     const laterIds = missingIds.filter((id) => id > highestEarlierId);
-    await searchRange(middle, unreadEnd, laterIds);
+    await searchRange(middle, unreadEnd, laterIds, strideMs);
     return highestId;
   }
 
   const unknownIds = orderIds.filter((id) => !orderTimesMs.has(id));
   try {
-    await searchRange(0, endMs + 1, unknownIds);
+    await searchRange(0, endMs + 1, unknownIds, FIRST_STRIDE_MS);
   } catch (error) {
     // A failure of the history must not hide the orders.
     if (error instanceof UnavailableError) return;
