@@ -5,9 +5,11 @@
 namespace furrow::storage {
 
 bool Checkpoint::add_equivocation(const Equivocation& equivocation) {
+  if (std::ranges::find(equivocations, equivocation) != equivocations.end()) return false;
+  // The newest record is the one against the validator's current key.
   const auto count = std::ranges::count(equivocations, equivocation.validator, &Equivocation::validator);
-  const bool is_duplicate = std::ranges::find(equivocations, equivocation) != equivocations.end();
-  if (is_duplicate || std::cmp_greater_equal(count, kMaxEquivocationsPerValidator)) return false;
+  if (std::cmp_greater_equal(count, kMaxEquivocationsPerValidator))
+    equivocations.erase(std::ranges::find(equivocations, equivocation.validator, &Equivocation::validator));
   equivocations.push_back(equivocation);
   return true;
 }

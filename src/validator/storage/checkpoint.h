@@ -17,7 +17,7 @@ struct Checkpoint {
   std::map<Hash, BlockRecord> uncommitted_blocks;
   std::vector<Equivocation> equivocations;
 
-  // Returns false for a duplicate or beyond the limit.
+  // Returns false for a duplicate. At the limit, it replaces the validator's oldest record.
   bool add_equivocation(const Equivocation& equivocation);
   void remove_blocks_up_to(Height committed_height);
   // The lowest segment that holds a batch of an uncommitted block.

@@ -147,6 +147,9 @@ TEST_F(LogTest, EvidenceAgainstOneValidatorIsLimited) {
   restart_node();
   EXPECT_THAT((node->list_messages<GatewayInput, StoreEquivocation>()),
               SizeIs(Checkpoint::kMaxEquivocationsPerValidator));
+  // It can be the only one against a new key.
+  EXPECT_EQ((node->list_messages<GatewayInput, StoreEquivocation>().back().equivocation),
+            (Equivocation{1, SignedBlockId{{9}}, SignedBlockId{}}));
 }
 
 TEST_F(LogTest, SlowLogOverwritesZerosAndFastLogAppends) {

@@ -35,9 +35,15 @@ void EvidenceExchange::add_own_evidence(const Equivocation& equivocation) {
 
 void EvidenceExchange::handle_report(PeerIndex peer, const EvidenceReport& report, MonotonicTime now) {
   const PeerIndex validator = report.equivocation.validator;
-  if (report.epoch > epochs_->get_latest_number() || !context_.chain.is_validator(validator) ||
-      count_reports(get_accused_key(report)) > 0 || encode(report).size() > kMaxEvidenceBytes)
+  if (!context_.chain.is_validator(validator) || encode(report).size() > kMaxEvidenceBytes) return;
+  if (report.epoch > epochs_->get_latest_number()) {
+    std::map<PeerIndex, EvidenceReport>& deferred = deferred_reports_[peer];
+    if (deferred.size() <= context_.chain.get_max_faulty_count()) deferred.insert_or_assign(validator, report);
     return;
+  }
+  // Evidence against a retired key could displace that against the current one in storage.
+  const PublicKey& key = get_accused_key(report);
+  if (key != epochs_->get_latest_chain().get_public_key(validator) || count_reports(key) > 0) return;
   const auto burst_count = static_cast<double>(context_.chain.get_validator_count());
   if (!verification_buckets_.try_emplace(peer, kVerificationsPerS, burst_count).first->second.take_tokens(1, now) ||
       !verify_equivocation(epochs_->get_chain(report.epoch), context_.verifier, report.equivocation))
@@ -46,6 +52,12 @@ void EvidenceExchange::handle_report(PeerIndex peer, const EvidenceReport& repor
               peer, validator, get_height(report.equivocation.first));
   context_.outbox.send<StorageInput>(StoreEquivocation{report.equivocation});
   add_report(report);
+}
+
+void EvidenceExchange::start_epoch(MonotonicTime now) {
+  for (const auto& [peer, reports] : std::exchange(deferred_reports_, {})) {
+    for (const auto& [validator, report] : reports) handle_report(peer, report, now);
+  }
 }
 
 void EvidenceExchange::add_report(EvidenceReport report) {

@@ -20,6 +20,8 @@ class EvidenceExchange {
   // From this node's consensus or storage.
   void add_own_evidence(const Equivocation& equivocation);
   void handle_report(PeerIndex peer, const EvidenceReport& report, MonotonicTime now);
+  // Handles the reports that have arrived before the proof of their epoch.
+  void start_epoch(MonotonicTime now);
   void handle_link_change(LinkChanged change);
 
   [[nodiscard]] std::vector<Equivocation> list_equivocations() const;
@@ -36,6 +38,8 @@ class EvidenceExchange {
   const SharedEpochs& epochs_;
   std::vector<EvidenceReport> reports_;
   std::set<PeerIndex> linked_peers_;
+  // By peer and accused validator: the unverified reports of later epochs, which a peer sends only once on a link.
+  std::map<PeerIndex, std::map<PeerIndex, EvidenceReport>> deferred_reports_;
   // By peer: the reports that need a verification.
   std::map<PeerIndex, TokenBucket> verification_buckets_;
 };
