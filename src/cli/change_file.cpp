@@ -2,6 +2,7 @@
 
 #include <fmt/chrono.h>
 
+#include "cli/peer_address.h"
 #include "config/json_file.h"
 #include "protocol/change_rules.h"
 
@@ -92,6 +93,7 @@ Result<void> check_proposed_configuration(const Chain& chain, const Chain& next)
   const auto& old_addresses = chain.get_epoch().addresses;
   for (const auto& [index, address] : next.get_epoch().addresses) {
     if (old_addresses.contains(index) && old_addresses.at(index) == address) continue;
+    FURROW_RETURN_IF_ERROR(parse_peer_address(address));
     for (const auto& [other_index, other_address] : next.get_epoch().addresses) {
       if (other_index != index && other_address == address)
         return make_error("validators {} and {} would both have the address {}", index, other_index, address);
@@ -99,6 +101,8 @@ Result<void> check_proposed_configuration(const Chain& chain, const Chain& next)
   }
   const exchange::ExchangeConfig& config = next.get_genesis().exchange;
   for (const auto& market : std::span{config.markets}.subspan(chain.get_genesis().exchange.markets.size())) {
+    if (market.symbol.find_first_not_of("0123456789") == std::string::npos)
+      return make_error("the symbol {} is a number, which commands take for a market's index", market.symbol);
     if (market.max_open_interest.value == 0 && !config.is_initial_price_tradable)
       return make_error("market {} has no max_open_interest, so nothing bounds the loss from a price gap",
                         market.symbol);

@@ -1,11 +1,12 @@
-#include <boost/algorithm/string/case_conv.hpp>
 #include <map>
 
 #include "cli/genesis_options.h"
+#include "cli/peer_address.h"
 #include "client/decimal.h"
 #include "config/json_file.h"
 #include "config/peers_file.h"
 #include "network/address.h"
+#include "protocol/change_rules.h"
 
 namespace furrow::cli {
 namespace {
@@ -23,22 +24,13 @@ struct GenesisArguments {
   std::uint16_t base_port = 7400;
 };
 
-// Returns the address with its host in lower case.
-Result<network::Address> parse_peer_address(const std::string& text) {
-  const auto address = network::parse_address(text);
-  if (!address) return address.error();
-  const bool is_unspecified = address->host.find_first_not_of("0.:") == std::string::npos;
-  if (is_unspecified || address->port == 0) {
-    return make_error("address is \"{}\"; expected a host and a port to which peers can connect", text);
-  }
-  return network::Address{boost::to_lower_copy(address->host), address->port};
-}
-
 config::PeersFile read_descriptors(const std::vector<std::string>& paths) {
   config::PeersFile peers;
   std::map<std::string, std::string> paths_by_address;
   for (const std::string& path : paths) {
     peers.validators.push_back(unwrap_or_fail(config::read_json_file<config::ValidatorDescriptor>(path), kBadInput));
+    if (const auto validity = validate_validator_name(peers.validators.back().name); !validity)
+      fail_command(kBadInput, config::locate_error(path, validity.error()));
     const auto address = parse_peer_address(peers.validators.back().address);
     if (!address) fail_command(kBadInput, config::locate_error(path, address.error()));
     if (const auto [entry, is_new] = paths_by_address.emplace(network::format_address(*address), path); !is_new) {

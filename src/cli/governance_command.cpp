@@ -119,22 +119,13 @@ Result<std::uint16_t> fetch_signal_count(const load::Cluster& cluster) {
   return client::read_field<std::uint16_t>(page, "/signal_count");
 }
 
-// `sign` works offline, so it cannot tell that a key has no authority. Validators refuse a change with such a
-// signature.
-SignedChange drop_unauthorized_signatures(const ChangeProposal& proposal, const Chain& chain) {
-  std::set<PublicKey> keys = list_operator_keys(chain, proposal.change);
-  for (const PublicKey& key : list_new_keys(proposal.change)) keys.insert(key);
-  SignedChange signed_change{proposal.change};
-  for (const ChangeSignature& signature : proposal.signatures) {
-    if (keys.contains(signature.public_key)) {
-      signed_change.signatures.push_back(signature);
-    } else {
-      print_diagnostic(fmt::format(
-          "warning: omitted the signature of {}, which is neither an authorizing operator's key nor a new key",
-          signature.public_key));
-    }
+// `sign` works offline, so it cannot tell that a key has no authority, and a later change can replace a signer's key.
+// Validators refuse a change with such a signature.
+void drop_unauthorized_signatures(const Chain& chain, SignedChange& signed_change) {
+  for (const PublicKey& key : remove_unauthorized_signatures(chain, signed_change)) {
+    print_diagnostic(fmt::format(
+        "warning: omitted the signature of {}, which is neither an authorizing operator's key nor a new key", key));
   }
-  return signed_change;
 }
 
 // Returns the time of the latest block whose commit `endpoint` proves, or 0. The verifier has that block's epoch.
@@ -158,7 +149,7 @@ void submit_proposal(const GovernanceArguments& arguments) {
   std::size_t attempt_count = 0;
   std::string status = "no endpoint was asked";
   SharedEpochs epochs = fetch_epochs(cluster);
-  const SignedChange signed_change = drop_unauthorized_signatures(proposal, epochs->get_latest_chain());
+  SignedChange signed_change{proposal.change, proposal.signatures};
   const UnixTimeMs deadline_ms = proposal.change.deadline_ms;
   UnixTimeMs committed_time_ms = 0;
   for (; read_monotonic_time() < deadline; epochs = cluster.verifier->get_epochs()) {
@@ -174,6 +165,7 @@ void submit_proposal(const GovernanceArguments& arguments) {
     const UnixTimeMs now_ms = read_unix_time_ms();
     if (read_monotonic_time() >= submission_time || committed_time_ms > deadline_ms) {
       const UnixTimeMs time_ms = std::max(std::min(now_ms, deadline_ms), committed_time_ms);
+      drop_unauthorized_signatures(epochs->get_latest_chain(), signed_change);
       unwrap_or_fail(verify_change(epochs->get_latest_chain(), *verifier, signed_change, time_ms),
                      ExitCode::request_rejected);
       const auto answer = client::post_json(cluster.endpoints[attempt_count++ % cluster.endpoints.size()],
@@ -221,19 +213,62 @@ void print_epochs(const GovernanceArguments& arguments) {
   fmt::print("bridge_threshold: {}\n", config.get_bridge_threshold());
 }
 
+// Each entry has the epoch in which its statements were signed.
+using VerifiedEvidence = std::vector<std::pair<EpochNumber, Equivocation>>;
+
+// Adds the new entries of an answer of /v1/equivocations. `format_code` is for a `document` that is no such answer.
+Result<void, std::pair<ExitCode, Error>> add_evidence(const EpochHistory& epochs, const Result<json::Value>& document,
+                                                      ExitCode format_code, VerifiedEvidence& evidence) {
+  const auto equivocations = client::read_field<std::vector<Equivocation>>(document, "/equivocations");
+  if (!equivocations) return std::pair{format_code, equivocations.error()};
+  const auto verifier = crypto::make_ed25519_verifier();
+  for (const Equivocation& equivocation : *equivocations) {
+    if (std::ranges::count(evidence, equivocation, &VerifiedEvidence::value_type::second) > 0) continue;
+    const Result<EpochNumber> number = find_equivocation_epoch(epochs, *verifier, equivocation);
+    if (!number) return std::pair{ExitCode::verification_failure, number.error()};
+    evidence.emplace_back(*number, equivocation);
+  }
+  return {};
+}
+
+// The absence of evidence has no proof, so this joins the answers of f + 1 endpoints.
+VerifiedEvidence fetch_evidence(const load::Cluster& cluster, const EpochHistory& epochs) {
+  VerifiedEvidence evidence;
+  std::size_t answer_count = 0;
+  std::pair<ExitCode, Error> last_failure;
+  const std::size_t expected_count = cluster.get_chain().get_max_faulty_count() + 1;
+  client::race_endpoints(
+      cluster.endpoints, expected_count,
+      [](const client::Endpoint& endpoint, const std::stop_token& stop_token) {
+        return client::fetch_json(endpoint, "/v1/equivocations", client::kDefaultHttpTimeout,
+                                  client::kDefaultLookupTimeout, stop_token);
+      },
+      [&](const client::Endpoint& /*endpoint*/, const Result<json::Value>& document) {
+        const auto result = add_evidence(epochs, document, ExitCode::resource_unavailable, evidence);
+        if (!result) last_failure = result.error();
+        return result && ++answer_count == expected_count;
+      });
+  if (answer_count == 0) fail_command(last_failure.first, last_failure.second);
+  if (answer_count < expected_count) {
+    print_diagnostic(fmt::format("warning: {} endpoints answered; fewer than {} can all hide evidence", answer_count,
+                                 expected_count));
+  }
+  return evidence;
+}
+
 void verify_evidence(const GovernanceArguments& arguments) {
   const load::Cluster cluster = read_running_cluster(arguments.cluster);
   const SharedEpochs epochs = fetch_epochs(cluster);
-  const auto document = arguments.evidence_file.empty() ? load::fetch_from_any(cluster.endpoints, "/v1/equivocations")
-                                                        : config::read_json_file<json::Value>(arguments.evidence_file);
-  const auto equivocations =
-      unwrap_or_fail(client::read_field<std::vector<Equivocation>>(document, "/equivocations"),
-                     arguments.evidence_file.empty() ? ExitCode::resource_unavailable : kBadInput);
-  if (equivocations.empty()) fmt::print("There is no evidence of an equivocation.\n");
-  const auto verifier = crypto::make_ed25519_verifier();
-  for (const Equivocation& equivocation : equivocations) {
-    const EpochNumber number =
-        unwrap_or_fail(find_equivocation_epoch(*epochs, *verifier, equivocation), ExitCode::verification_failure);
+  VerifiedEvidence evidence;
+  if (arguments.evidence_file.empty()) {
+    evidence = fetch_evidence(cluster, *epochs);
+  } else if (const auto result = add_evidence(*epochs, config::read_json_file<json::Value>(arguments.evidence_file),
+                                              kBadInput, evidence);
+             !result) {
+    fail_command(result.error().first, result.error().second);
+  }
+  if (evidence.empty()) fmt::print("There is no evidence of an equivocation.\n");
+  for (const auto& [number, equivocation] : evidence) {
     const GenesisValidator& validator = epochs->get_chain(number).get_genesis().validators[equivocation.validator];
     fmt::print("Validator {} {} signed two {} for height {} in epoch {}, with the {} key {}.\n", equivocation.validator,
                json::format_compact(json::Value(validator.name)),

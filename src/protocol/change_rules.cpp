@@ -79,7 +79,7 @@ Result<void> validate_operation(const UpdateValidator& update, const Chain& chai
   if (update == UpdateValidator{update.index}) return make_error("it sets nothing");
   if (update.address) FURROW_RETURN_IF_ERROR(validate_address(*update.address));
   if (update.name) {
-    FURROW_RETURN_IF_ERROR(validate_text("name", *update.name, kMaxValidatorNameBytes));
+    FURROW_RETURN_IF_ERROR(validate_validator_name(*update.name));
     if (std::ranges::count(next.validators, *update.name, &GenesisValidator::name) > 1)
       return make_error("another validator has the name \"{}\"", *update.name);
   }
@@ -118,6 +118,10 @@ Result<void> validate_authority(const Chain& chain, const Change& change, UnixTi
 
 }  // namespace
 
+Result<void> validate_validator_name(std::string_view name) {
+  return validate_text("name", name, kMaxValidatorNameBytes);
+}
+
 Hash hash_change(const Hash& chain_id, const Change& change) { return hash_values(Domain::change, chain_id, change); }
 
 std::uint64_t get_next_sequence(const Chain& chain, std::optional<PeerIndex> sole_operator) {
@@ -148,6 +152,20 @@ std::set<PublicKey> list_operator_keys(const Chain& chain, const Change& change)
       keys.insert(chain.get_genesis().validators[index].get_operator_key());
   }
   return keys;
+}
+
+std::vector<PublicKey> remove_unauthorized_signatures(const Chain& chain, SignedChange& signed_change) {
+  std::set<PublicKey> keys = list_operator_keys(chain, signed_change.change);
+  for (const PublicKey& key : list_new_keys(signed_change.change)) keys.insert(key);
+  std::vector<PublicKey> removed_keys;
+  for (const ChangeSignature& signature : std::exchange(signed_change.signatures, {})) {
+    if (keys.contains(signature.public_key)) {
+      signed_change.signatures.push_back(signature);
+    } else {
+      removed_keys.push_back(signature.public_key);
+    }
+  }
+  return removed_keys;
 }
 
 Result<Chain> apply_change(const Chain& chain, const Change& change, UnixTimeMs time_ms) {

@@ -13,6 +13,9 @@ inline constexpr std::size_t kMaxValidatorAddressBytes = 260;
 inline constexpr std::uint64_t kSoleChangeBurstCount = 4;
 inline constexpr std::uint64_t kSoleChangeIntervalMs = 86'400'000;
 
+// Fails unless `name` has 1 to kMaxValidatorNameBytes printable ASCII characters.
+[[nodiscard]] Result<void> validate_validator_name(std::string_view name);
+
 [[nodiscard]] Hash hash_change(const Hash& chain_id, const Change& change);
 
 // The value that Change::sequence must have. `sole_operator` is absent or a validator.
@@ -23,6 +26,9 @@ inline constexpr std::uint64_t kSoleChangeIntervalMs = 86'400'000;
 
 // The keys whose signatures authorize `change`.
 [[nodiscard]] std::set<PublicKey> list_operator_keys(const Chain& chain, const Change& change);
+
+// Removes the signatures that verify_change() refuses for their keys, and returns those keys.
+std::vector<PublicKey> remove_unauthorized_signatures(const Chain& chain, SignedChange& signed_change);
 
 // Checks everything but the signatures, for a closing block with `time_ms`.
 [[nodiscard]] Result<void> validate_change(const Chain& chain, const Change& change, UnixTimeMs time_ms);

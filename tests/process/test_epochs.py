@@ -1,7 +1,9 @@
 """Changes of validators on a running chain, through `furrow governance`."""
 
+import http.server
 import json
 import signal
+import threading
 import time
 import urllib.error
 import urllib.request
@@ -113,12 +115,16 @@ def test_submit_reports_an_expiry_only_once_a_later_block_has_committed(localnet
         ({"update_validators": [{"index": 0, "address": "north"}]}, "expected host:port"),
         ({"sole_operator": 1, "update_validators": [{"index": 0, "address": "a:1"}]}, "only its keys and address"),
         ({"update_validators": [{"index": index, "address": "a:1"} for index in (0, 1)]}, "both have the address"),
+        ({"update_validators": [{"index": 0, "address": "http://north:1"}]}, "is not host:port"),
+        ({"update_validators": [{"index": 0, "address": "0.0.0.0:1"}]}, "to which peers can connect"),
+        ({"add_markets": [{"symbol": "2"}]}, "is a number"),
+        ('{"update_validators": [{"index": 0, "name": "a", "name": "b"}]}', 'the member "name" twice'),
         ({"rules_version": 60}, "expected the next version"),
         ({"min_signal_count": 3}, "needs rules_version"),
     ],
 )
 def test_propose_names_the_cause_of_an_invalid_change(shared_localnet, tmp_path, change, message):
-    (change_file := tmp_path / "change.json").write_text(json.dumps(change))
+    (change_file := tmp_path / "change.json").write_text(change if isinstance(change, str) else json.dumps(change))
     arguments = ("governance", "propose", "--change", change_file, "--output", tmp_path / "proposal.json")
     assert message in shared_localnet.run_client(*arguments, expected_exit_code=ExitCode.CONFIGURATION_ERROR).stderr
     assert not (tmp_path / "proposal.json").exists()
@@ -219,3 +225,61 @@ def test_evidence_and_participation_reach_every_operator(localnet, tmp_path):
     localnet.run_client(
         "governance", "evidence", "--file", forged_file, expected_exit_code=ExitCode.VERIFICATION_FAILURE
     )
+
+
+def test_evidence_reaches_a_node_that_was_epochs_behind_and_one_endpoint_cannot_hide_it(localnet):
+    liar, witness, _, absent = localnet.validators
+    operators = Operators(localnet)
+    absent.kill_process()
+    for name in ("north", "south"):
+        operators.apply_change(make_rename(name))
+    liar.restart_as_liar("--behaviors", "equivocating_votes")
+    wait_until(lambda: witness.fetch_json("/v1/equivocations")["equivocations"], "the witness has evidence")
+    liar.kill_process()
+
+    class EmptyEvidenceHandler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            is_hidden = self.path == "/v1/equivocations"
+            body = '{"equivocations": []}' if is_hidden else fetch_text(witness.api_url + self.path)
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body.encode())))
+            self.end_headers()
+            self.wfile.write(body.encode())
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), EmptyEvidenceHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        endpoints = f"http://127.0.0.1:{server.server_port},{witness.api_url}"
+        result = run_furrow("governance", "evidence", "--endpoints", endpoints, "--genesis", localnet.genesis_file)
+        server.shutdown()
+    assert "signed two votes" in result.stdout
+
+    absent.restart_process()
+    wait_until(lambda: (absent.try_fetch_json("/v1/equivocations") or {}).get("equivocations"), "a peer passes it on")
+
+
+def test_an_operator_that_adopts_a_retired_key_does_not_take_its_address(localnet):
+    operators, (honest, restarted, *_) = Operators(localnet), localnet.validators
+    retired_key_file = honest.data_directory.parent / "validator.key"
+    retired_key = json.loads(retired_key_file.read_text())["public_key"]
+    key_file, public_key = operators.create_key()
+    operators.apply_change({"update_validators": [{"index": 0, "public_key": public_key}]}, key_file)
+    wait_until(lambda: honest.fetch_json("/v1/status")["connected_peer_count"] == 0, "its links close")
+    honest.command = [*honest.command, f"--set=key_file={key_file}", "--set=validator_index=0"]
+    honest.restart_process()
+    wait_until(lambda: (honest.try_fetch_json("/v1/status") or {}).get("voting"), "the new key votes")
+    change = {"sole_operator": 3, "update_validators": [{"index": 3, "public_key": retired_key}]}
+    operators.apply_change(change, retired_key_file)
+    wait_until(lambda: restarted.fetch_json("/v1/epochs")["epoch"] == 2, "validator 1 has stored the change")
+    restarted.restart_process()
+    wait_until(lambda: (restarted.try_fetch_json("/v1/status") or {}).get("voting"), "it reaches validators 0 and 2")
+
+
+def test_a_node_starts_with_an_epochs_file_of_over_16_mib(localnet):
+    operators, validator = Operators(localnet), localnet.validators[0]
+    operators.apply_change(make_rename("north"))
+    epochs_file = operators.make_path(".epochs")
+    localnet.run_client("governance", "epochs", "--output", epochs_file)
+    epochs_file.write_text(epochs_file.read_text() + " " * 2**24)
+    validator.command = [*validator.command, f"--set=epochs_file={epochs_file}"]
+    validator.restart_process()
+    wait_until(lambda: (validator.try_fetch_json("/v1/status") or {}).get("voting"), "it votes")

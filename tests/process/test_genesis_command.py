@@ -112,3 +112,11 @@ def test_unreachable_validator_is_rejected(tmp_path: Path, address: str, expecte
     message = run_genesis(tmp_path, {}, *arguments, expected_exit_code=ExitCode.CONFIGURATION_ERROR).stderr
     assert expected in message
     assert "descriptor-3.json" in message
+
+
+@pytest.mark.parametrize("name", ["", "north\nsouth"])
+def test_an_empty_or_unprintable_name_is_refused(tmp_path: Path, name: str) -> None:
+    paths = write_descriptors(tmp_path)
+    paths[0].write_text(json.dumps(json.loads(paths[0].read_text()) | {"name": name}))
+    result = run_genesis(tmp_path, {}, *OPTIONS, *paths, expected_exit_code=ExitCode.CONFIGURATION_ERROR)
+    assert "name must have 1 to 64 printable ASCII characters" in result.stderr

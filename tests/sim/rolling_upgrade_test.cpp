@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "protocol/change_rules.h"
 #include "sim/operators.h"
 #include "sim/running_cluster.h"
 #include "storage/epoch_file.h"
@@ -111,6 +112,20 @@ TEST_F(RollingUpgradeTest, ALeadersSignalCountActivatesNothingAndRarelyCostsATer
   EXPECT_EQ(get_active_version(), kRulesVersion);
   EXPECT_GE(closing_heights.size(), 1U);
   EXPECT_LE(closing_heights.size(), 3U);
+}
+
+TEST_F(RollingUpgradeTest, AWaitingActivationOutlastsTheKeyOfASurplusSigner) {
+  install_programs({0, 1, 2, 3}, kNextVersion);
+  SignedChange activation = operators.sign_operation(ActivateRules{kNextVersion, 5});
+  const Hash digest = hash_change(cluster.get_chain().get_id(), activation.change);
+  const crypto::Signer& signer = cluster.get_signer(6);
+  activation.signatures.push_back({signer.get_public_key(), signer.sign_message(digest.bytes)});
+  Operators::submit_change(cluster.get_host(0), activation);
+  Operators::submit_change(cluster.get_host(0), operators.sign_key_change(6, true));
+  run.simulator.run_for(3s);
+  ASSERT_EQ(cluster.get_epochs().get_latest_number(), 1U);
+  install_programs({4}, kNextVersion);
+  cluster.expect_progress("the activation", 10s, [&] { return get_active_version() == kNextVersion; });
 }
 
 TEST_F(RollingUpgradeTest, FalseSignalsCostOneTermInTenSeconds) {

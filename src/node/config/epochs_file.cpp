@@ -14,8 +14,12 @@ struct EpochsFile {
 }  // namespace
 
 Result<EpochHistory> read_epochs_file(const std::filesystem::path& path, const Chain& genesis_chain) {
-  auto file = read_json_file<EpochsFile>(path);
-  if (!file) return file.error();
+  // The file grows by about 25 kB with each epoch of 100 validators, and nothing limits the number of epochs.
+  constexpr std::size_t kMaxFileBytes = 2'048 * kMebibyte;
+  const auto text = read_text_file(path, kMaxFileBytes);
+  if (!text) return text.error();
+  auto file = json::parse_record<EpochsFile>(*text);
+  if (!file) return locate_error(path, file.error());
   const auto verifier = crypto::make_ed25519_verifier();
   EpochHistory epochs{genesis_chain};
   for (EpochProof& proof : file->proofs) {

@@ -35,7 +35,7 @@ bool move_file(const std::filesystem::path& temporary_path, const std::filesyste
 
 }  // namespace
 
-Result<std::string> read_text_file(const std::filesystem::path& path) {
+Result<std::string> read_text_file(const std::filesystem::path& path, std::size_t max_bytes) {
   const FilePointer file{std::fopen(path.c_str(), "re"), std::fclose};
   if (!file) return make_file_error("read", path);
   std::string text;
@@ -43,7 +43,7 @@ Result<std::string> read_text_file(const std::filesystem::path& path) {
   while (std::feof(file.get()) == 0) {
     text.append(buffer.data(), std::fread(buffer.data(), 1, buffer.size(), file.get()));
     if (std::ferror(file.get()) != 0) return make_file_error("read", path);
-    if (text.size() > kMaxTextFileBytes) return make_error("{} exceeds {} bytes", path.string(), kMaxTextFileBytes);
+    if (text.size() > max_bytes) return make_error("{} exceeds {} bytes", path.string(), max_bytes);
   }
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());

@@ -16,7 +16,8 @@ inline constexpr std::size_t kMaxTextFileBytes = 16 * kMebibyte;
 }
 
 // Returns the file's content without a leading UTF-8 byte order mark.
-[[nodiscard]] Result<std::string> read_text_file(const std::filesystem::path& path);
+[[nodiscard]] Result<std::string> read_text_file(const std::filesystem::path& path,
+                                                 std::size_t max_bytes = kMaxTextFileBytes);
 
 enum class WriteMode : std::uint8_t {
   replace,

@@ -108,6 +108,8 @@ void ChangePool::handle_new_link(PeerIndex peer) const {
 
 void ChangePool::start_epoch(UnixTimeMs now_ms) {
   std::erase_if(signals_, [&](const auto& signal) { return !is_later_version(signal.second.version); });
+  // A signer may have replaced its operator key, and the others can still be a quorum.
+  for (auto& [authority, entry] : entries_) remove_unauthorized_signatures(context_.chain, entry.signed_change);
   std::erase_if(entries_, [&](const auto& entry) {
     return !verify_change(context_.chain, context_.verifier, entry.second.signed_change, now_ms);
   });
