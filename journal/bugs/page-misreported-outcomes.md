@@ -13,4 +13,5 @@ An independent, model-run test in Chromium found these. `test_trading_page_outco
 | A second tab traded after *Disconnect* | It read the storage once | It compares the storage before each request, and reloads on a change |
 
 An unlimited `outcomeTimeoutMs` would be simpler, but with the page's default of one node the client never gets the f + 1 reports that prove an expiry. The stream needs only one.
-The cost: "no effect" takes `max_request_lifetime_ms`, and the search downloads each block with events of the account.
+The client renews a cancel after it has reported an unknown outcome, under ids that the error did not list, so the search would have denied a cancel that executed. The error's list now grows
+(`session.test.js`). The cost: "no effect" for a cancel takes `max_request_lifetime_ms`, and the search downloads each block with events of the account.

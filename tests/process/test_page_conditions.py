@@ -77,6 +77,16 @@ def test_lookup_finds_an_own_trigger_order(browser, shared_localnet, key_file):
     look_up(browser, "order", 2**60, "A trigger order has none until it fires")
 
 
+def test_lookup_names_a_pruned_block(browser, start_localnet):
+    settings = ("retention_age_s=1", "segment_bytes=20000", "snapshot_interval_blocks=10")
+    validator = start_localnet(*(f"--set=storage.{setting}" for setting in settings)).validators[0]
+    wait_until(lambda: validator.try_fetch_json("/v1/blocks/1/finality") is None, "height 1 is pruned")
+    open_ready_page(browser, validator.api_url)
+    click_element(browser, "#open-lookup")
+    look_up(browser, "block", 1, "no endpoint has served this history")
+    assert "history_unavailable" in read_texts(browser, "#lookup-error")[0]
+
+
 def test_cancelled_connection_is_not_saved(browser, shared_localnet):
     url, other_url = list_endpoints(shared_localnet)[:2]
     open_ready_page(browser, url)

@@ -17,6 +17,13 @@ import {
 import { areCredentialsStored, type Credentials } from "./storage.js";
 
 const RETRY_INTERVAL_MS = 1000;
+/** In a request id (docs/encoding.md). */
+const EXPIRY_OFFSET = 16;
+const CANCEL_TYPES: Action["type"][] = ["cancel_order", "cancel_trigger_order", "cancel_all"];
+
+function readExpiryMs(requestId: Uint8Array): number {
+  return Number(new DataView(requestId.buffer, requestId.byteOffset).getBigUint64(EXPIRY_OFFSET));
+}
 
 export async function executeAsOwner(options: ClientOptions, key: Key, action: Action): Promise<Result> {
   const ownerClient = new Client({ ...options, key });
@@ -105,15 +112,18 @@ export class Signer {
     const request = logRequest(this.client, description);
     const account = this.data?.portfolio.value?.account;
     const execute = async () => {
-      let deadlineMs = 0;
+      let renewalDeadlineMs = 0;
       try {
-        const execution = this.executeAction(await action, ownerKey);
-        deadlineMs = Date.now() + this.options.genesis.maxRequestLifetimeMs;
+        const readyAction = await action;
+        const execution = this.executeAction(readyAction, ownerKey);
+        if (CANCEL_TYPES.includes(readyAction.type))
+          renewalDeadlineMs = Date.now() + this.options.genesis.maxRequestLifetimeMs;
         request.reportReceipt(await execution);
       } catch (error) {
         request.reportError(error);
-        if (error instanceof OutcomeUnknownError && account)
-          void findReceipt(this.client, account, error.requestIds, deadlineMs).then(request.reportReceipt);
+        if (!(error instanceof OutcomeUnknownError) || !account) return;
+        const deadlineMs = Math.max(renewalDeadlineMs, ...error.requestIds.map(readExpiryMs));
+        void findReceipt(this.client, account, error.requestIds, deadlineMs).then(request.reportReceipt);
       }
     };
     return { entry: request.entry, completion: execute() };

@@ -36,7 +36,7 @@ export function normalizeEndpoints(urls: readonly string[]): string[] {
 export class Endpoints {
   /** From the most preferred. */
   urls: string[];
-  private readonly failures = new Map<string, string>();
+  private readonly failures = new Map<string, { cause: string; timeMs: number }>();
 
   /** `signal` is aborted when the client closes. */
   constructor(
@@ -76,7 +76,7 @@ export class Endpoints {
   }
 
   recordFailure(url: string, error: unknown): void {
-    this.failures.set(url, describeError(error));
+    this.failures.set(url, { cause: describeError(error), timeMs: performance.now() });
     this.urls = [...this.urls.filter((other) => other !== url), url];
   }
 
@@ -84,7 +84,7 @@ export class Endpoints {
   describeFailures(): string {
     const causes = this.urls
       .slice(-MAX_DESCRIBED_FAILURES)
-      .map((url) => `${url}: ${this.failures.get(url) ?? "no failure"}`);
+      .map((url) => `${url}: ${this.failures.get(url)?.cause ?? "no failure"}`);
     return causes.join("; ");
   }
 
@@ -122,7 +122,8 @@ export class Endpoints {
         const result = await attempt(url, controller.signal);
         controller.signal.throwIfAborted();
         running.delete(url);
-        this.failures.delete(url);
+        // A recent failure can be that of another query, which is still being retried.
+        if (performance.now() - (this.failures.get(url)?.timeMs ?? 0) > failoverTimeoutMs) this.failures.delete(url);
         if (this.urls[0] !== url) this.urls = [url, ...this.urls.filter((other) => other !== url)];
         resolveResult(result);
         scope.abort(null);

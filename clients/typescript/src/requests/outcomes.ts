@@ -21,7 +21,10 @@ export class RequestFailedError extends FurrowError {
   }
 }
 
-/** The request may have executed, under one of `requestIds`. Do not sign its actions again. */
+/**
+ * The request may have executed, under one of `requestIds`. Do not sign its actions again. A request of only cancels is
+ * renewed until its deadline, which adds to `requestIds`.
+ */
 export class OutcomeUnknownError extends FurrowError {
   override name = "OutcomeUnknownError";
 

@@ -204,6 +204,7 @@ export class Session {
       expiryReporters: new Set<string>(),
     };
     submission.versions.push(version);
+    if (actions === submission.payload.actions) submission.fullVersionIds.push(version.id);
     this.versions.set(bytesToHex(version.id), version);
     return version;
   }

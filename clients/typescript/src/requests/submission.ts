@@ -20,6 +20,8 @@ export interface Version extends EncodedRequest {
 /** One call of `executeActions`. Its times are Unix times. */
 export class Submission {
   readonly versions: Version[] = [];
+  /** An OutcomeUnknownError shares this array, because a cancel is renewed after it. */
+  readonly fullVersionIds: Uint8Array[] = [];
   readonly refusingUrls = new Set<string>();
   readonly permanentlyRefusingUrls = new Set<string>();
   /** The cancels of `payload` that are not void. */
@@ -89,7 +91,7 @@ export class Submission {
   }
 
   reportUnknown(reason: string): void {
-    const ids = this.listFullVersions().map(({ id }) => id);
+    const ids = this.fullVersionIds;
     if (ids.length === 0) this.reportFailure(reason);
     else
       this.reportOutcome(new OutcomeUnknownError(this.appendRefusal(`the request may have executed: ${reason}`), ids));

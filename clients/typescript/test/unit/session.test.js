@@ -116,3 +116,10 @@ test("only permanent refusals of f + 1 endpoints end the retries of a cancel", (
     assert.equal(versions[0].submission.hasPendingCancels(30_000), expected);
   }
 });
+
+test("an unknown outcome lists the versions of a cancel that are signed after it", () => {
+  const { session, versions, outcomes } = startSession([CANCEL]);
+  versions[0].submission.reportUnknown("timeout");
+  const [renewed] = session.renewVersions(makeClock(55_000));
+  assert.deepEqual(outcomes[0].requestIds, [versions[0].id, renewed.id]);
+});
