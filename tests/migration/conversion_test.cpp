@@ -83,7 +83,7 @@ TEST(LegacyRulesTest, CrashOverSeveralBlocksGivesTheHeadersOfEachRelease) {
             "0cfdda1da227831a1e46287c63509c0a3145856a6450e12f9cca23600e2b3d57");
 }
 
-// Run it with --gtest_also_run_disabled_tests after any change to src/migration or to a rule of src/exchange.
+// Run it with --gtest_also_run_disabled_tests after any change to src/migration.
 TEST(LegacyRulesTest, DISABLED_GiveTheHeadersOfTheReleasesOnManySeeds) {
   EXPECT_EQ(format_digest({1, 1}, 3'000), "bdb92ee0afc863ad54cbe612ce10d529381604cfd346cc1c358acd84776d5245");
   EXPECT_EQ(format_digest({2, 2}, 3'000), "91ea60d6b110bc38b5c51e076c04e5e8131f6b4bcbfb1c081f819c2ad2cb1214");
@@ -91,6 +91,10 @@ TEST(LegacyRulesTest, DISABLED_GiveTheHeadersOfTheReleasesOnManySeeds) {
   EXPECT_EQ(format_digest({3, 3}, 3'000), "634263ec3dff75d4ea83197ee39ac065263eb9abf5acc1ae3fa6eee81661fe62");
   EXPECT_EQ(format_digest({2, 3}, 1'000), "d83fe9d464c90ca0dcdf7afdde98cc93284ccdf06b6d295277837765135a552b");
   EXPECT_EQ(format_digest({3, 4}, 3'000), "a3aafc567007f2a7298dc58f571729fa143f9cf760554b7a32c1ca685ead842e");
+}
+
+// Run it likewise after any change to a rule of src/exchange.
+TEST(LegacyRulesTest, DISABLED_Version5GivesTheHeadersOfItsReleaseOnManySeeds) {
   EXPECT_EQ(format_digest({5, 5}, 3'000), "bedf262f0d6b61bd84963b18eb2d6973f333ff35ba3a362b3c07ece2c1f08045");
 }
 
