@@ -26,6 +26,6 @@ A sample detaches nothing, and counts skipped orders among its 2,000.
 
 `BulkCancelTest.BlockDetachesALimitedNumberAndLaterBlocksContinue` and `CancelledOrdersOfOneMarketDoNotStopTheTakersOfAnother`. Both reference models follow the rule, and the C++ one is compared with pools of 0 to 20.
 
-In the original case, the slowest of another trader's 100 orders now takes 0.07 s, and a validator grows by 130 MiB.
+In the original case, the slowest of another trader's 100 orders now takes 0.06 to 0.12 s in three runs, and a validator grows by at most 140 MiB.
 
 Behind more than 50,000 skipped orders, a taker gets `match_limit` and must retry, and a liquidation deleverages. 4 million take at most 80 blocks with a taker, or 20 s without.
