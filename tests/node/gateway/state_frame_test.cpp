@@ -240,6 +240,20 @@ TEST_F(ProofCacheTest, DropsAStateAfterItsMaximumAge) {
   EXPECT_EQ(cache.find_state({1}), nullptr);
 }
 
+TEST_F(ProofCacheTest, AddressWithManyProversLosesThemBeforeAnotherLosesAnOlderOne) {
+  const SharePointer flooding_share = root->add_connection("a");
+  const SharePointer share = root->add_connection("b");
+  const CertifiedProver prover = *create_prover(append_state(), query);
+  cache.add_prover(prover, flooding_share, now);
+  cache.add_prover(prover, share, now);
+  for (int index = 0; index < 30; ++index) {
+    add_prover(flooding_share);
+    cache.handle_commit(ProofCache::kMaxProverResultBytes / 64, now);
+  }
+  EXPECT_NE(cache.use_prover(query, prover.get_height(), now), nullptr);
+  EXPECT_LT(flooding_share->get_usage(Resource::provers), 10);
+}
+
 TEST_F(ProofCacheTest, SharesItsProversAmongClientsAndDropsOldAndIdleOnes) {
   const SharePointer flooding_share = root->add_connection("a");
   while (add_prover(flooding_share)) ASSERT_LT(root->get_usage(Resource::provers), ProofCache::kMaxProverCount);

@@ -13,9 +13,16 @@ const CertifiedState* ProofCache::find_state(Height height) const {
 }
 
 void ProofCache::add_prover(const CertifiedProver& prover, const SharePointer& share, MonotonicTime now) {
-  if (use_prover(prover.query, prover.get_height(), now) == nullptr &&
-      share->can_acquire(Resource::provers, 1, kMaxProverCount))
-    provers_.push_back({prover, now, result_offset_, {share, Resource::provers, 1}});
+  std::uint64_t result_offset = result_offset_;
+  for (ProverEntry& entry : provers_) {
+    if (entry.prover.get_height() != prover.get_height() || entry.prover.query != prover.query) continue;
+    result_offset = entry.result_offset;
+    if (entry.address_hash != share->get_address_hash()) continue;
+    entry.use_time = now;
+    return;
+  }
+  if (share->can_acquire(Resource::provers, 1, kMaxProverCount))
+    provers_.push_back({prover, now, result_offset, share->get_address_hash(), {share, Resource::provers, 1}});
 }
 
 const CertifiedProver* ProofCache::use_prover(const exchange::StateQuery& query, Height height, MonotonicTime now) {
@@ -34,10 +41,19 @@ void ProofCache::handle_commit(std::size_t result_bytes, MonotonicTime now) {
     states_.pop_front();
   }
   std::erase_if(provers_, [&](const ProverEntry& entry) { return now > entry.use_time + kMaxProverIdleTime; });
-  std::uint64_t later_bytes = 0;
-  for (const ProverEntry& entry : provers_) later_bytes += result_offset_ - entry.result_offset;
-  for (; later_bytes > kMaxProverResultBytes; provers_.pop_front())
-    later_bytes -= result_offset_ - provers_.front().result_offset;
+  while (const std::optional<std::size_t> address_hash = find_excess_address())
+    provers_.erase(std::ranges::find(provers_, *address_hash, &ProverEntry::address_hash));
+}
+
+std::optional<std::size_t> ProofCache::find_excess_address() const {
+  std::map<std::size_t, std::uint64_t> address_bytes;
+  std::uint64_t total_bytes = 0;
+  for (const ProverEntry& entry : provers_) {
+    address_bytes[entry.address_hash] += result_offset_ - entry.result_offset;
+    total_bytes += result_offset_ - entry.result_offset;
+  }
+  if (total_bytes <= kMaxProverResultBytes) return std::nullopt;
+  return std::ranges::max_element(address_bytes, {}, [](const auto& entry) { return entry.second; })->first;
 }
 
 void ProofCache::clear_entries() {

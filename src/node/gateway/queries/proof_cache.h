@@ -19,13 +19,13 @@ class ProofCache {
   // Clients share this many as Resource::provers.
   static constexpr std::size_t kMaxProverCount = 32;
   static constexpr Duration kMaxProverIdleTime = std::chrono::seconds{10};
-  // Summed over the provers. Beyond it, the oldest is dropped.
+  // Summed over the provers. Beyond it, the address with the largest sum loses its oldest.
   static constexpr std::uint64_t kMaxProverResultBytes = 64 * kMebibyte;
 
   // `source` is the committed state.
   void add_state(const CertifiedState& source, MonotonicTime now);
   [[nodiscard]] const CertifiedState* find_state(Height height) const;
-  // Does nothing if `share` has used up its part of the limit.
+  // Each address that uses a prover has its own entry. Adds none if `share` has used up its part of the limit.
   void add_prover(const CertifiedProver& prover, const SharePointer& share, MonotonicTime now);
   [[nodiscard]] const CertifiedProver* use_prover(const exchange::StateQuery& query, Height height, MonotonicTime now);
 
@@ -43,8 +43,12 @@ class ProofCache {
     CertifiedProver prover;
     MonotonicTime use_time;
     std::uint64_t result_offset = 0;
+    std::size_t address_hash = 0;
     Reservation reservation;
   };
+
+  // The address that must lose a prover, if those exceed kMaxProverResultBytes.
+  [[nodiscard]] std::optional<std::size_t> find_excess_address() const;
 
   std::deque<StateEntry> states_;
   std::list<ProverEntry> provers_;
