@@ -162,7 +162,8 @@ void Index::update_runs(const CommittedHistory& history, Height committed_height
   const std::size_t max_new_count = std::min(kMaxNewRunCount, kMaxMemoryRunCount - memory_run_count);
   std::size_t new_count = 0;
   while (new_count < max_new_count && index_highest_gap(history, committed_height)) ++new_count;
-  for (std::uint64_t level = 0; level < kMaxLevel; ++level) start_merges(level, new_count < kMaxNewRunCount);
+  is_catching_up_ = new_count == kMaxNewRunCount;
+  for (std::uint64_t level = 0; level < kMaxLevel; ++level) start_merges(level, !is_catching_up_);
   mergers_.remove_if([this](RunMerger& merger) { return continue_merge(merger); });
   publish_metrics();
 }

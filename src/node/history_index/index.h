@@ -41,6 +41,8 @@ class Index {
 
   // Whether a run covers `height`. Otherwise its block is a candidate for every key. Thread-safe.
   [[nodiscard]] bool is_indexed(Height height) const;
+  // Whether the last update left stored blocks to later ones. Thread-safe.
+  [[nodiscard]] bool is_catching_up() const { return is_catching_up_; }
   // The highest height from `min_height` to `max_height` whose block may have `key`. Thread-safe; blocks on the disk.
   [[nodiscard]] std::optional<Height> find_candidate(const Key& key, Height min_height, Height max_height) const;
   // The same for the lowest such height.
@@ -96,6 +98,7 @@ class Index {
   std::list<RunMerger> mergers_;
   mutable std::mutex block_cache_mutex_;
   mutable std::map<Height, std::shared_ptr<const Run>> block_cache_;  // The highest results of summarize_block().
+  std::atomic<bool> is_catching_up_ = false;
   bool is_loaded_ = false;
   bool has_reported_failure_ = false;
   Metric& file_bytes_;

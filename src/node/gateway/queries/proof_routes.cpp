@@ -27,16 +27,23 @@ struct ProofJob {
 
   ProofAnswer operator()() const {
     const Height height = std::visit([](const auto& alternative) { return alternative.get_height(); }, source);
+    RefusalOr<ProofAnswer> answer = catch_query_exception([this] { return make_answer(); });
+    if (answer) return *std::move(answer);
+    return {make_frame_response(answer.error(), height), {}, answer.error().code == ErrorCode::not_found};
+  }
+
+  [[nodiscard]] RefusalOr<ProofAnswer> make_answer() const {
     const auto* const state = std::get_if<CertifiedState>(&source);
     const RefusalOr<CertifiedProver> prover =
         state != nullptr ? create_prover(*state, query) : std::get<CertifiedProver>(source);
     RefusalOr<StateFrame> frame =
         prover ? prover->make_frame(parameters.part_index, parameters.known_height.has_value()) : prover.error();
-    if (!frame) return {make_frame_response(frame.error(), height), {}, frame.error().code == ErrorCode::not_found};
+    if (!frame) return frame.error();
     const bool has_several_parts = frame->proof.part_count > 1;
     const ServerFrame answer{*std::move(frame)};
-    return {parameters.format == ResponseFormat::binary ? make_binary_response(answer) : make_frame_response(answer),
-            has_several_parts ? std::optional{*prover} : std::nullopt};
+    return ProofAnswer{
+        parameters.format == ResponseFormat::binary ? make_binary_response(answer) : make_frame_response(answer),
+        has_several_parts ? std::optional{*prover} : std::nullopt};
   }
 };
 
@@ -52,6 +59,10 @@ struct ProofQuery : std::enable_shared_from_this<ProofQuery> {
   void handle_state(std::optional<ErrorCode> refusal) {
     Environment& environment = router.environment;
     if (!environment.is_open()) refusal = ErrorCode::recovering;
+    if (const auto missing = check_market(environment.get_exchange_config(), find_market(query)); missing && !refusal) {
+      // Its listing may have committed on another node.
+      return std::exchange(options.latest, true) ? respond(router.make_response(*missing)) : start_query();
+    }
     if (!refusal && get_answer_height(*environment.state, query) < options.min_height) {
       if (read_monotonic_time() >= deadline) return handle_state(ErrorCode::syncing);
       return router.barrier.wait_for_state(share, {environment.get_committed_height() + 1},
@@ -109,8 +120,6 @@ void add_proof_route(const QueryRouter& router, ProofCache& cache, std::string_v
   router.add_route<Query, ProofParameters>(
       pattern, [router, &cache](const Query& query, const ProofParameters& parameters, const QueryOptions& options,
                                 const HttpRequest& request, Responder respond) {
-        if (const auto refusal = check_market(router.environment.get_exchange_config(), find_market(query)))
-          return respond(router.make_response(*refusal));
         const auto proof_query = std::make_shared<ProofQuery>(router, cache);
         proof_query->query = query;
         proof_query->parameters = parameters;

@@ -24,7 +24,7 @@ void QueryRouter::run_query(const std::shared_ptr<const WorkerQuery>& query, Fre
   const auto make_work = [*this, query] {
     return [answer_query = query->query,
             source = QuerySource{environment.context.chain, environment.state, environment.results}] {
-      return std::pair{answer_query(source), source.get_height()};
+      return std::pair{catch_query_exception([&] { return answer_query(source); }), source.get_height()};
     };
   };
   const auto finish = [*this, query, freshness](std::pair<QueryResult, Height> answer) {
@@ -32,7 +32,12 @@ void QueryRouter::run_query(const std::shared_ptr<const WorkerQuery>& query, Fre
     if (result) return query->respond(*std::move(result));
     if (result.error().code == ErrorCode::not_found && freshness != Freshness::latest)
       return run_query(query, Freshness::latest);
-    query->respond(make_frame_response(result.error(), height));
+    // Clients take `history_unavailable` as final, so it is not for a block that may still arrive or be indexed.
+    const bool is_temporary = result.error().code == ErrorCode::history_unavailable &&
+                              query->required_freshness != Freshness::any &&
+                              (environment.sync.is_backfilling || environment.results->get_index().is_catching_up());
+    query->respond(make_frame_response(
+        is_temporary ? make_refusal(ErrorCode::syncing, result.error().message) : result.error(), height));
   };
   const auto start_job = [=, *this](std::optional<ErrorCode> refusal) {
     if (!environment.is_open()) refusal = ErrorCode::recovering;

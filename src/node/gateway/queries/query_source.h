@@ -62,6 +62,16 @@ QueryResult resolve_account(const QuerySource& source, const Parameters& paramet
   return make_refusal(ErrorCode::history_unavailable, error.message);
 }
 
+// Returns run_query(), or a refusal if that throws. Stored events can break an assumption of a query, and any client
+// could then end every node that has them.
+[[nodiscard]] auto catch_query_exception(const auto& run_query) -> decltype(run_query()) {
+  try {
+    return run_query();
+  } catch (const std::exception& error) {
+    return report_unavailable(make_error("the query failed on this node: {}", error.what()));
+  }
+}
+
 // Returns a refusal unless 1 <= value <= max_value.
 [[nodiscard]] inline std::optional<RefusedFrame> check_count(std::string_view name, std::size_t value,
                                                              std::size_t max_value) {

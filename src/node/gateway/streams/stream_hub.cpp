@@ -73,6 +73,31 @@ void StreamHub::configure_client(const SharedClient& client, const ConfigureFram
 }
 
 void StreamHub::add_subscription(const SharedClient& client, const SubscribeFrame& frame) {
+  take_waiting_frame(client, frame.stream);
+  if (!check_market(environment_.get_exchange_config(), find_market(frame.stream)))
+    return start_subscription(client, frame);
+  // The market's listing may have committed on another node.
+  const auto waiting = std::make_shared<const SubscribeFrame>(frame);
+  waiting_frames_.emplace(client, waiting);
+  barrier_.wait_for_state(
+      client->get_share(), {.freshness = Freshness::latest},
+      [this, client, weak_frame = std::weak_ptr{waiting}](std::optional<ErrorCode> code) {
+        const auto current = weak_frame.lock();
+        if (!current) return;
+        take_waiting_frame(client, current->stream);
+        if (!code) return start_subscription(client, *current);
+        client->send_frame(UnsubscribedFrame{current->stream, current->from_height, code, make_refusal(*code).message});
+      });
+}
+
+std::shared_ptr<const SubscribeFrame> StreamHub::take_waiting_frame(const SharedClient& client, const Stream& stream) {
+  for (auto [entry, end] = waiting_frames_.equal_range(client); entry != end; ++entry) {
+    if (entry->second->stream == stream) return waiting_frames_.extract(entry).mapped();
+  }
+  return nullptr;
+}
+
+void StreamHub::start_subscription(const SharedClient& client, const SubscribeFrame& frame) {
   const std::shared_ptr<Subscriber>& subscriber = get_subscriber(client);
   if (const SharedSubscription replaced = find_subscription(*subscriber, frame.stream)) end_subscription(replaced, {});
   if (const auto refusal = check_subscription(*subscriber, frame)) {
@@ -217,6 +242,8 @@ void StreamHub::remove_route(Subscription& subscription) {
 }
 
 void StreamHub::remove_subscription(const SharedClient& client, const Stream& stream) {
+  if (const auto waiting = take_waiting_frame(client, stream))
+    return client->send_frame(UnsubscribedFrame{stream, waiting->from_height});
   if (const SharedSubscription subscription = find_subscription(*get_subscriber(client), stream)) {
     return end_subscription(subscription, {});
   }
@@ -224,6 +251,7 @@ void StreamHub::remove_subscription(const SharedClient& client, const Stream& st
 }
 
 void StreamHub::remove_client(const SharedClient& client, std::optional<ErrorCode> code) {
+  waiting_frames_.erase(client);
   const auto entry = subscribers_.extract(client);
   if (!entry) return;
   state_streamer_.remove_subscriber(entry.mapped());

@@ -38,6 +38,9 @@ class StreamHub {
   [[nodiscard]] const std::shared_ptr<Subscriber>& get_subscriber(const SharedClient& client);
   [[nodiscard]] std::optional<RefusedFrame> check_subscription(Subscriber& subscriber,
                                                                const SubscribeFrame& frame) const;
+  void start_subscription(const SharedClient& client, const SubscribeFrame& frame);
+  // Returns null if the client has none for `stream`.
+  std::shared_ptr<const SubscribeFrame> take_waiting_frame(const SharedClient& client, const Stream& stream);
   void start_state_stream(Subscription& subscription, Height min_height);
   void queue_book_snapshot(const SharedSubscription& subscription);
   void send_book_snapshot(const SharedSubscription& subscription, OutgoingFrame& frame);
@@ -61,6 +64,8 @@ class StreamHub {
   StreamScanner scanner_;
   StateStreamer state_streamer_{environment_, std::bind_front(&StreamHub::end_subscription, this)};
   std::map<SharedClient, std::shared_ptr<Subscriber>> subscribers_;
+  // Each names a market that this node does not know, and waits for the latest state.
+  std::multimap<SharedClient, std::shared_ptr<const SubscribeFrame>> waiting_frames_;
   // The subscriptions whose book snapshot no job has started to read.
   std::map<SnapshotKey, std::shared_ptr<SnapshotGroup>> snapshot_groups_;
   std::unordered_map<StreamKey, Route, boost::hash<StreamKey>> routes_;
