@@ -15,6 +15,14 @@
 
 namespace furrow::gateway {
 
+// The clock may be wrong by max_clock_skew_ms.
+enum class FollowerLag : std::uint8_t {
+  tolerated,
+  tolerated_unless_clock_is_slow,
+  exceeded_unless_clock_is_fast,
+  exceeded
+};
+
 // What the gateway's parts share: the configuration and the validator's latest reports. For the I/O thread only; a job
 // copies the pointers that it needs.
 struct Environment {
@@ -112,13 +120,26 @@ struct Environment {
     return std::chrono::milliseconds{kMaxLagMs + 4 * UnixTimeMs{get_genesis().block_interval_ms}};
   }
 
-  // Whether a follower's `state`, which is not null, can be get_max_lag() behind the chain. Its upstreams can all be
-  // late or faulty, so only a certified time shows that it is not. The next block commits four heights after that time.
+  // What the block time of a follower's `state`, which is not null, shows about a lag of get_max_lag(). Its upstreams
+  // can all be late or faulty, but cannot falsify that time. The next block commits four heights after it.
+  [[nodiscard]] FollowerLag estimate_follower_lag(Instant now) const {
+    if (get_committed_height() == Height{} || commit_clock.get_commit_age(now.monotonic) > get_max_lag())
+      return FollowerLag::exceeded;
+    const UnixTimeMs max_time_ms =
+        state->get_header().time_ms + static_cast<UnixTimeMs>(get_max_lag().count()) + 4 * block_spacing_ms;
+    const UnixTimeMs time_ms = commit_clock.estimate_chain_time_ms(now);
+    const UnixTimeMs skew_ms = get_genesis().max_clock_skew_ms;
+    if (time_ms > max_time_ms)
+      return time_ms > max_time_ms + skew_ms ? FollowerLag::exceeded : FollowerLag::exceeded_unless_clock_is_fast;
+    return time_ms + skew_ms > max_time_ms ? FollowerLag::tolerated_unless_clock_is_slow : FollowerLag::tolerated;
+  }
+
+  // Whether `state`, which is not null, is too old by a follower's clock, and no honest upstream has refuted that.
   [[nodiscard]] bool is_follower_behind(Instant now) const {
     if (!is_follower()) return false;
-    const auto max_age_ms = static_cast<UnixTimeMs>(get_max_lag().count()) + 4 * block_spacing_ms;
-    return get_committed_height() == Height{} || commit_clock.get_commit_age(now.monotonic) > get_max_lag() ||
-           commit_clock.estimate_chain_time_ms(now) > state->get_header().time_ms + max_age_ms;
+    const FollowerLag follower_lag = estimate_follower_lag(now);
+    if (follower_lag != FollowerLag::exceeded_unless_clock_is_fast) return follower_lag == FollowerLag::exceeded;
+    return height_poller.get_confirmation_age(HeightPoller::Rule::honest_upstream, now) > get_max_lag();
   }
 
   // Why `state` is known not to be current, if it is. QueryBarrier establishes that it is current.

@@ -252,6 +252,24 @@ TEST_F(QueryFreshnessTest, LimitsTheWaitingPollsOfAFollower) {
   EXPECT_EQ(node.take_peer_messages().size(), HeightServer::kMaxWaitingPollsPerFollower);
 }
 
+TEST_F(QueryFreshnessTest, DeniesAMarketOnlyAfterAPoll) {
+  auto response = start_query("/v1/proofs/markets/2?min_height=1");
+  answer_poll_with_hidden_commit();
+  node.commit_block({});
+  const TestResponse refusal = response.get();
+  EXPECT_EQ(refusal.get_field("/code") + " " + refusal.get_field("/height"), "not_found 2");
+
+  node.set_peer_height(Height{3});
+  TestWebSocket client{port};
+  const TradeStream stream{exchange::MarketId{2}};
+  client.send_frame(SubscribeFrame{stream, Height{3}});
+  client.send_frame(UnsubscribeFrame{stream});
+  EXPECT_EQ(client.receive_frame<UnsubscribedFrame>().code, std::nullopt);
+  client.send_frame(SubscribeFrame{stream, Height{3}});
+  node.commit_block({});
+  EXPECT_EQ(client.receive_frame<UnsubscribedFrame>().code, ErrorCode::not_found);
+}
+
 void commit_block_with_tolerated_lag_and_skew(FakeValidator& node) {
   constexpr UnixTimeMs kLagMs = 1'500;
   constexpr UnixTimeMs kClockSkewMs = 1'950;
@@ -268,11 +286,43 @@ TEST(FastClockTest, ValidatorAnswersWhileALateCertificateAndItsClockSkewAreEachT
   EXPECT_EQ(send_get(validator.get_gateway().get_listen_port(), "/v1/markets").status, 200);
 }
 
-// These inputs equal those of a correct clock and upstreams that hide a lag.
-TEST(FastClockTest, FollowerCountsItsClockSkewAsLag) {
+// With at most f upstreams, these inputs equal those of a correct clock and upstreams that hide a lag.
+TEST(FastClockTest, FollowerWithoutAnHonestUpstreamBelievesItsClock) {
   FakeValidator follower{{.upstreams = {2}}};
   commit_block_with_tolerated_lag_and_skew(follower);
   EXPECT_EQ(send_get(follower.get_gateway().get_listen_port(), "/v1/markets").get_field("/code"), "syncing");
+}
+
+// The follower tolerates a block of about 3 s, and has f + 1 upstreams, which the test plays.
+class FollowerClockTest : public testing::Test {
+ protected:
+  FollowerClockTest() {
+    for (const PeerIndex peer : {1, 2}) follower.deliver_message(LinkChanged{peer, true});
+  }
+
+  // Returns the error code, or "200", for a state whose block is `age_ms` old by the follower's clock.
+  std::string fetch_code(UnixTimeMs age_ms) {
+    const UnixTimeMs block_time_ms = follower.commit_block({}).time_ms;
+    follower.advance_block_time(read_unix_time_ms() - age_ms - block_time_ms);
+    follower.commit_block({});
+    const TestResponse response = send_get(follower.get_gateway().get_listen_port(), "/v1/markets");
+    return response.status == 200 ? "200" : response.get_field("/code");
+  }
+
+  FakeValidator follower{{.upstreams = {1, 2}}};
+};
+
+TEST_F(FollowerClockTest, UpstreamsRefuteTheLagThatAFastClockShows) {
+  follower.set_peer_height(Height{1});
+  // On a slow machine, the block can become too old for any clock.
+  std::string code;
+  for (int attempt = 0; attempt < 20 && code != "200"; ++attempt) code = fetch_code(4'100);
+  EXPECT_EQ(code, "200");
+}
+
+TEST_F(FollowerClockTest, UpstreamsRevealTheLagThatASlowClockHides) {
+  follower.set_peer_height(Height{100});
+  EXPECT_EQ(fetch_code(2'000), "syncing");
 }
 
 }  // namespace

@@ -229,7 +229,11 @@ void add_health_routes(Router& router, Environment& environment, const RequestSu
   router.add_immediate_route("/livez", [&] { return make_health_response(check_liveness(environment, submitter)); });
   router.add_immediate_route("/readyz", [&] {
     const HealthReport report = check_readiness(environment, submitter);
-    if (report.ok && !environment.is_follower()) environment.refresh_confirmation(read_monotonic_time());
+    const bool needs_polls =
+        environment.is_follower()
+            ? environment.is_open() && environment.estimate_follower_lag(read_clocks()) != FollowerLag::tolerated
+            : report.ok;
+    if (needs_polls) environment.refresh_confirmation(read_monotonic_time());
     return make_health_response(report);
   });
 }

@@ -71,7 +71,7 @@ void HeightPoller::start_poll(const HeightResponse& own_heights, Instant now) {
 }
 
 std::optional<bool> HeightPoller::evaluate_poll(const Poll& poll, Rule rule) const {
-  const auto member = rule == Rule::quorum ? &HeightResponse::executed_height : &HeightResponse::committed_height;
+  const auto member = rule != Rule::stalled ? &HeightResponse::executed_height : &HeightResponse::committed_height;
   std::size_t participant_count = 0;
   std::size_t reached_count = 0;
   for (const auto& [peer, response] : poll.responses) {
@@ -81,9 +81,10 @@ std::optional<bool> HeightPoller::evaluate_poll(const Poll& poll, Rule rule) con
   }
   const Chain& chain = context_.chain;
   std::size_t required_count = std::clamp<std::size_t>(participant_count, 1, chain.get_max_faulty_count() + 1);
+  if (rule == Rule::honest_upstream) required_count = chain.get_max_faulty_count() + 1;
   if (chain.is_validator(context_.self)) {
     const std::size_t quorum_size = chain.get_quorum_size();
-    required_count = rule == Rule::quorum ? quorum_size : chain.get_validator_count() - quorum_size + 1;
+    required_count = rule != Rule::stalled ? quorum_size : chain.get_validator_count() - quorum_size + 1;
   }
   if (reached_count >= required_count) return true;
   return participant_count < required_count ? std::optional{false} : std::nullopt;
@@ -116,7 +117,7 @@ void HeightPoller::advance(Height state_height, const HeightResponse& own_height
   };
   const bool has_advanced = std::exchange(state_height_, state_height) != state_height;
   if (!is_oldest_expired() && !std::exchange(needs_evaluation_, false) && !has_advanced) return;
-  for (const Rule rule : {Rule::stalled, Rule::quorum}) finish_polls(rule, now.monotonic);
+  for (const Rule rule : {Rule::stalled, Rule::honest_upstream, Rule::quorum}) finish_polls(rule, now.monotonic);
   while (is_oldest_expired()) polls_.pop_front();
 }
 

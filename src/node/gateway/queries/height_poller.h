@@ -29,7 +29,9 @@ class HeightPoller {
     // As above.
     quorum,
     // For a halted chain: the validators that know of a later commit, or do not answer, are fewer than a quorum.
-    stalled
+    stalled,
+    // As `quorum`, but a follower needs f + 1 upstreams however few take part, so that one of them is honest.
+    honest_upstream
   };
   using Callback = std::function<void(bool is_confirmed)>;
 
@@ -51,7 +53,7 @@ class HeightPoller {
   void advance(Height state_height, const HeightResponse& own_heights, Instant now, NextDeadline& deadline);
 
  private:
-  static constexpr std::size_t kRuleCount = 2;
+  static constexpr std::size_t kRuleCount = 3;
   using Callbacks = std::array<std::vector<Callback>, kRuleCount>;
 
   struct Poll {

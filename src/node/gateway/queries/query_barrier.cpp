@@ -3,10 +3,12 @@
 namespace furrow::gateway {
 
 void QueryBarrier::wait_for_state(const SharePointer& share, StateRequirement requirement, Continuation resume) {
-  const std::optional<ErrorCode> refusal = environment_.get_state_refusal();
+  std::optional<ErrorCode> refusal = environment_.get_state_refusal();
+  const bool suspects_clock = requirement.freshness != Freshness::any && may_have_fast_clock();
+  if (suspects_clock) refusal.reset();
   if (refusal && (requirement.freshness != Freshness::any || !environment_.is_open())) return resume(refusal);
   Height min_height = refusal ? requirement.min_height : std::max(requirement.min_height, reported_height_);
-  const HeightPoller::Rule rule = select_rule(requirement);
+  const HeightPoller::Rule rule = suspects_clock ? HeightPoller::Rule::honest_upstream : select_rule(requirement);
   if (!needs_poll(requirement.freshness, rule)) return wait_for_height(share, min_height, std::move(resume));
   if (!environment_.can_queue_job(*share)) return resume(ErrorCode::overloaded);
 
@@ -21,6 +23,13 @@ void QueryBarrier::wait_for_state(const SharePointer& share, StateRequirement re
   });
 }
 
+bool QueryBarrier::may_have_fast_clock() const {
+  return environment_.is_follower() && environment_.is_open() && !environment_.consensus.is_recovering &&
+         !environment_.sync.is_syncing &&
+         environment_.linked_validators.size() > environment_.context.chain.get_max_faulty_count() &&
+         environment_.estimate_follower_lag(read_clocks()) == FollowerLag::exceeded_unless_clock_is_fast;
+}
+
 HeightPoller::Rule QueryBarrier::select_rule(const StateRequirement& requirement) const {
   const bool is_stalled =
       environment_.get_poll_refusal() == ErrorCode::no_quorum || environment_.consensus.health == ChainHealth::stalled;
@@ -31,11 +40,12 @@ bool QueryBarrier::needs_poll(Freshness freshness, HeightPoller::Rule rule) {
   if (freshness != Freshness::recent) return freshness == Freshness::latest;
   const Instant now = read_clocks();
   const Duration max_lag = environment_.get_max_lag();
-  // One silent upstream can fail a follower's polls, so the age of its block bounds its lag instead. That does not
-  // cover the receipts that it has reported just before a restart.
+  // One silent upstream can fail a follower's polls, so it needs none if its block is recent on any tolerated clock.
+  // That does not cover the receipts that it has reported just before a restart.
   const bool has_restarted =
       environment_.initial_stored_height != Height{} && now.monotonic < environment_.start_time + max_lag;
-  if (environment_.is_follower() && !has_restarted) return false;
+  if (environment_.is_follower() && !has_restarted && environment_.estimate_follower_lag(now) == FollowerLag::tolerated)
+    return false;
   environment_.refresh_confirmation(now.monotonic);
   return environment_.height_poller.get_confirmation_age(rule, now) > max_lag;
 }

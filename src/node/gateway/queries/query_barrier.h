@@ -44,6 +44,8 @@ class QueryBarrier {
     Continuation resume;
   };
 
+  // Whether this is a follower that only its clock shows to be behind, and whose upstreams can refute that.
+  [[nodiscard]] bool may_have_fast_clock() const;
   [[nodiscard]] HeightPoller::Rule select_rule(const StateRequirement& requirement) const;
   [[nodiscard]] bool needs_poll(Freshness freshness, HeightPoller::Rule rule);
   void wait_for_height(const SharePointer& share, Height min_height, Continuation resume);
