@@ -53,7 +53,7 @@ At a million orders a second the index would take a fifth of a core and about 30
 |---|---|
 | `SCHED_IDLE` for its thread | Not built. It shares the mutex of the recent blocks with the thread that answers commits, and could lose its core while it holds it. |
 | A budget per second, spent on the latest blocks | Not built. It leaves a gap after every run, and runs with gaps between them never merge. |
-| No indexing above 8 MiB/s of results, on validators only | Chosen. It needs no clock, and leaves one gap, which the existing backfill closes. The gain at capacity was not measured. |
+| No indexing above 8 MiB/s of results, on validators only | Chosen until 0.5.0. It needs no clock, and leaves one gap, which the existing backfill closes. The gain at capacity was not measured. [Removed](bugs/index-paused-under-load.md), because it cost answers. |
 
 ## Gaps
 

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <random>
 
 #include "gateway/transport/frame_json.h"
@@ -67,17 +65,13 @@ TEST_F(MarketDataTest, CandlesAndTickersEqualTheTradesAcrossMergedRunsAndUnindex
   EXPECT_EQ(tickers.get_field("/tickers/1/last_price"), fmt::to_string(trades.back().second.value));
 }
 
-// Expected to fail: a known issue. The bound is that the tickers are complete 3 s after the load.
 TEST_F(MarketDataTest, TickersStayCompleteUnderHeavyLoad) {
   constexpr std::uint64_t kBlockCount = 48;
   std::vector<Event> events(80'000, make_placed(kTrader, 1));  // About 1 MiB.
   events.push_back(make_fill(1));
   for (std::uint64_t index = 0; index < kBlockCount; ++index) validator.commit_block({{{}, events}});
   const std::string path = fmt::format("/v1/tickers?min_height={}", kBlockCount);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fetch_field(path, "is_complete"), true), "is_complete");
-
-  validator.advance_block_time(2'000);
-  validator.update_index();
+  validator.wait_for_metric("history_index_heights", kBlockCount - 4);
   const TestResponse tickers = send_get(port, path);
   EXPECT_EQ(tickers.get_field("/is_complete"), "true");
   EXPECT_EQ(tickers.get_field("/tickers/0/trade_count_24h"), fmt::to_string(kBlockCount));
@@ -101,6 +95,33 @@ TEST_F(MarketDataTest, MissingHistoryIsReportedAndGivesNoPartialCandle) {
   EXPECT_THAT(send_get(port, "/v1/markets/0/candles").body, HasSubstr(R"("is_complete":false,"candles":[])"));
   EXPECT_EQ(fetch_field("/v1/tickers", "is_complete"), false);
   EXPECT_EQ(list_rows("ledger?", "entries", "height"), "2:2 history_unavailable");
+  validator.deliver_message(SyncStatus{.is_syncing = false, .is_backfilling = true});
+  EXPECT_EQ(list_rows("ledger?", "entries", "height"), "2:2 syncing");
+}
+
+TEST(TickerTest, IncompleteWindowCountsOnlyTheTradesFromItsStart) {
+  for (const std::size_t pruned_count : {1, 100, 398, 399}) {
+    FakeValidator validator;
+    std::vector<UnixTimeMs> times_ms;
+    for (std::uint64_t trade_id = 1; trade_id <= 400; ++trade_id) {
+      validator.advance_block_time(20'000);
+      times_ms.push_back(validator.append_block({{{}, {make_fill(trade_id)}}}).time_ms);
+    }
+    validator.announce_restored_state();
+    validator.prune_history_below({pruned_count + 1});
+    const TestResponse tickers = send_get(validator.get_gateway().get_listen_port(), "/v1/tickers");
+    const UnixTimeMs start_ms = std::stoull(tickers.get_field("/start_ms"));
+    const auto trade_count = times_ms.end() - std::ranges::lower_bound(times_ms, start_ms);
+    EXPECT_EQ(tickers.get_field("/tickers/0/trade_count_24h"), fmt::to_string(trade_count)) << pruned_count;
+    EXPECT_LE(start_ms, times_ms[pruned_count] + 60'000) << pruned_count;
+  }
+}
+
+TEST_F(MarketDataTest, StoredEventsThatAQueryDoesNotExpectAreRefused) {
+  // No TriggerOrderFired precedes it.
+  validator.commit_block({{{}, {exchange::OrderPlaced{exchange::kNoActionIndex, {kTrader}, {2}}}}});
+  EXPECT_EQ(list_rows("order-history?min_height=1&", "orders", "order_id"), "history_unavailable");
+  EXPECT_EQ(send_get(port, "/v1/markets").status, 200);
 }
 
 TEST_F(MarketDataTest, BlocksThatTheIndexLacksLeaveAPageItsRows) {

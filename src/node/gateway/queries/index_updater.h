@@ -1,12 +1,10 @@
 #pragma once
 
-#include "common/token_bucket.h"
 #include "gateway/environment.h"
 
 namespace furrow::gateway {
 
-// Updates the history index on its own thread as blocks commit. On a validator under heavy load the index lags,
-// and catches up afterwards. For the I/O thread only.
+// Updates the history index on its own thread as blocks commit. For the I/O thread only.
 class IndexUpdater {
  public:
   IndexUpdater(const Environment& environment, history_index::Index& index, JobRunner runner)
@@ -17,23 +15,15 @@ class IndexUpdater {
     for (const ProvenResults& block : blocks) {
       environment_.results->get_history().add_block(block);
       unindexed_bytes_ += block.results->pages.bytes.size();
-      load_.charge_tokens(block.results->pages.bytes.size(), get_block_time(block.header));
-      load_.limit_debt(kLoadWindow, get_block_time(block.header));
     }
     start_due_update();
   }
 
  private:
-  static MonotonicTime get_block_time(const ExecutionHeader& header) {
-    return MonotonicTime{std::chrono::milliseconds{header.time_ms}};
-  }
-
   void start_due_update() {
     const ExecutionHeader& header = environment_.state->get_header();
     const bool is_due = header.time_ms >= next_update_time_ms_ || unindexed_bytes_ >= kMaxUnindexedBytes;
-    const ComponentContext& context = environment_.context;
-    const bool is_busy = context.chain.is_validator(context.self) && load_.is_in_debt(get_block_time(header));
-    if (!is_due || is_busy || !runner_.has_idle_worker()) return;
+    if (!is_due || !runner_.has_idle_worker()) return;
     next_update_time_ms_ = header.time_ms + kUpdateIntervalMs;
     unindexed_bytes_ = 0;
     runner_.run_job(
@@ -47,16 +37,12 @@ class IndexUpdater {
   // A lookup reads the blocks since the last update in full.
   static constexpr UnixTimeMs kUpdateIntervalMs = 1'000;
   static constexpr std::size_t kMaxUnindexedBytes = 2 * kMebibyte;
-  // Of results: about 150,000 orders per second, which take 3% of a core to index.
-  static constexpr std::uint64_t kMaxBytesPerSecond = 8 * kMebibyte;
-  static constexpr Duration kLoadWindow = std::chrono::seconds{2};
 
   const Environment& environment_;
   history_index::Index& index_;
   JobRunner runner_;
   UnixTimeMs next_update_time_ms_ = 0;
   std::size_t unindexed_bytes_ = 0;
-  TokenBucket load_ = make_pacer(kMaxBytesPerSecond, kLoadWindow);
 };
 
 }  // namespace furrow::gateway

@@ -95,15 +95,20 @@ std::map<std::uint32_t, TradeSummary> summarize_window(const QuerySource& source
     range = {series, range.first_market, range.end_market, start_ms, end_ms};
     return reader.get_index().scan_records(reader.get_history(), range, reader.find_height_before(end_ms, header));
   };
-  const UnixTimeMs start_ms = round_time_down(header.time_ms - std::min(header.time_ms, kTickerWindowMs), kMinuteMs);
-  const UnixTimeMs first_hour_ms = round_time_up(start_ms, kHourMs);
+  list.start_ms = round_time_down(header.time_ms - std::min(header.time_ms, kTickerWindowMs), kMinuteMs);
   std::deque<history_index::RecordScan> scans;
-  scans.push_front(scan_series(Series::hour_trades, first_hour_ms, UINT64_MAX));
-  if (scans.front().covered_from_ms <= first_hour_ms)
-    scans.push_front(scan_series(Series::minute_trades, start_ms, first_hour_ms));
+  // A record cannot be split, so an incomplete window starts again at its first whole minute.
+  for (list.is_complete = true;; list.is_complete = false, scans.clear()) {
+    const UnixTimeMs next_hour_ms = round_time_up(list.start_ms, kHourMs);
+    const UnixTimeMs first_hour_ms = next_hour_ms <= header.time_ms ? next_hour_ms : UINT64_MAX;
+    if (first_hour_ms != UINT64_MAX) scans.push_front(scan_series(Series::hour_trades, first_hour_ms, UINT64_MAX));
+    if (scans.empty() || scans.front().covered_from_ms <= first_hour_ms)
+      scans.push_front(scan_series(Series::minute_trades, list.start_ms, first_hour_ms));
+    const UnixTimeMs covered_from_ms = std::min(scans.front().covered_from_ms, header.time_ms + 1);
+    if (covered_from_ms <= list.start_ms) break;
+    list.start_ms = round_time_up(covered_from_ms, kMinuteMs);
+  }
   list.trade_height = scans.back().height;
-  list.start_ms = std::max(start_ms, std::min(scans.front().covered_from_ms, header.time_ms + 1));
-  list.is_complete = list.start_ms == start_ms;
   std::map<std::uint32_t, TradeSummary> summaries;
   for (const history_index::RecordScan& scan : scans) {
     for (const auto& record : scan.records) summaries[record.key.market].append_trades(record.get_trades());
