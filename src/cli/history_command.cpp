@@ -83,8 +83,8 @@ class HistoryQuery {
 
   void show_candles() const {
     print_page(
-        fetch_page(fmt::format("/v1/markets/{}/candles", market_.value_or(exchange::MarketId{})),
-                   fmt::format("&interval={}&limit={}{}", arguments_.interval, arguments_.limit, format_times())),
+        fetch_first_page(fmt::format("/v1/markets/{}/candles", market_.value_or(exchange::MarketId{})),
+                         fmt::format("&interval={}&limit={}{}", arguments_.interval, arguments_.limit, format_times())),
         {"candles",
          {{"open time", "/open_time_ms", unix_time},
           {"open", "/open", price},
@@ -96,7 +96,7 @@ class HistoryQuery {
   }
 
   void show_tickers() const {
-    print_page(fetch_page("/v1/tickers", format_market()),
+    print_page(fetch_first_page("/v1/tickers", format_market()),
                {"tickers",
                 {{"market", "/market", market},
                  {"last", "/last_price", price},
@@ -111,14 +111,21 @@ class HistoryQuery {
                  {"accruing funding", "/predicted_funding_rate_ppm", rate}}});
   }
 
-  // Joins pages until they have --limit rows.
+  // Joins pages until they have --limit rows. If a later page fails, the command prints the rows so far, and fails.
   void show_account_history(std::string_view route, const Table& table) const {
     const std::string path = fmt::format("/v1/accounts/{}/{}", read_account_key(arguments_.account), route);
     json::Array rows;
     json::Object page;
+    std::optional<Error> failure;
     for (std::string cursor; rows.size() < arguments_.limit;) {
       const std::size_t limit = std::min<std::size_t>(arguments_.limit - rows.size(), kMaxPageLimit);
-      page = fetch_page(path, fmt::format("&limit={}{}{}{}", limit, format_market(), format_times(), cursor), page);
+      Result<json::Object> next_page =
+          fetch_page(path, fmt::format("&limit={}{}{}{}", limit, format_market(), format_times(), cursor), page);
+      if (!next_page && !page.empty()) {
+        failure = make_error("the earlier rows are unavailable; {}", next_page.error().message);
+        break;
+      }
+      page = unwrap_or_fail(std::move(next_page), ExitCode::resource_unavailable);
       const json::Array& page_rows = get_rows(page, table);
       rows.insert(rows.end(), page_rows.begin(), page_rows.end());
       const auto next_cursor = read_member<std::optional<std::string>>(page["next_cursor"], "");
@@ -129,6 +136,9 @@ class HistoryQuery {
     }
     page[table.list_name] = std::move(rows);
     print_page(page, table);
+    if (failure) fail_command(ExitCode::resource_unavailable, *failure);
+    if (!arguments_.query.print_json && !page["next_cursor"].is_null())
+      fmt::print("earlier rows may exist; raise --limit\n");
   }
 
  private:
@@ -144,9 +154,13 @@ class HistoryQuery {
     return rows->get_array();
   }
 
+  [[nodiscard]] json::Object fetch_first_page(const std::string& path, const std::string& parameters) const {
+    return unwrap_or_fail(fetch_page(path, parameters, {}), ExitCode::resource_unavailable);
+  }
+
   // Returns the answer of the first endpoint that has one. Only a first page waits for the node to poll its peers.
-  [[nodiscard]] json::Object fetch_page(const std::string& path, const std::string& parameters,
-                                        const json::Object& previous_page = {}) const {
+  [[nodiscard]] Result<json::Object> fetch_page(const std::string& path, const std::string& parameters,
+                                                const json::Object& previous_page) const {
     const bool is_first = previous_page.empty();
     const Height min_height = is_first ? Height{arguments_.min_height} : read_member<Height>(previous_page, "/height");
     const std::string target =
@@ -168,7 +182,7 @@ class HistoryQuery {
       }
       failures.push_back(answer ? endpoint.get_url() + " answered no JSON object" : answer.error().message);
     }
-    fail_command(ExitCode::resource_unavailable, make_error("no endpoint answered: {}", fmt::join(failures, "; ")));
+    return make_error("no endpoint answered: {}", fmt::join(failures, "; "));
   }
 
   void print_page(json::Object page, const Table& table) const {
@@ -185,8 +199,6 @@ class HistoryQuery {
     }
     fmt::print("at height {}, unverified\n", read_member<Height>(page["height"], ""));
     print_table(lines);
-    if (page.contains("account") && !page["next_cursor"].is_null())
-      fmt::print("earlier rows may exist; raise --limit\n");
   }
 
   const HistoryArguments& arguments_;

@@ -44,6 +44,7 @@ struct OrderReport {
   json::Object document;
   std::string source;
   bool is_verified = false;
+  std::optional<exchange::TriggerOrderInfo> waiting_trigger;
 };
 
 // The state does not hold an order's fill prices, so they are the endpoint's word.
@@ -87,23 +88,40 @@ OrderReport fetch_closed_order(const load::Cluster& cluster, const std::string& 
                         : fmt::format("at height {}, unverified, according to {}", height, endpoint.get_url())};
 }
 
+std::optional<OrderReport> find_waiting_trigger(const load::Cluster& cluster, const QueryOptions& options,
+                                                const exchange::ClientOrderQuery& query) {
+  const client::VerifiedAnswer answer = query_or_fail(cluster, options, exchange::AccountQuery{query.key}).value();
+  const std::optional<exchange::AccountInfo>& account = std::get<exchange::AccountAnswer>(answer.answer).account;
+  if (!account) return std::nullopt;
+  const auto order =
+      std::ranges::find(account->trigger_orders, query.client_order_id, &exchange::TriggerOrderInfo::client_order_id);
+  if (order == account->trigger_orders.end()) return std::nullopt;
+  json::Object document = make_verified_document(answer, json::to_json(*order));
+  document["status"] = "waiting";
+  return OrderReport{document, describe_source(answer), answer.is_recent, *order};
+}
+
 OrderReport fetch_order(const load::Cluster& cluster, const OrderStatusArguments& arguments) {
-  const auto fetch_report = [&](const exchange::StateQuery& query, const std::string& history_path) {
-    const std::optional<client::VerifiedAnswer> answer = query_or_fail(cluster, arguments.query, query);
-    return answer ? report_open_order(*answer) : fetch_closed_order(cluster, history_path);
-  };
-  if (const auto id = arguments.order_id)
-    return fetch_report(exchange::OrderQuery{{*id}}, fmt::format("/v1/orders/{}", *id));
+  if (const auto id = arguments.order_id) {
+    const auto answer = query_or_fail(cluster, arguments.query, exchange::OrderQuery{{*id}});
+    return answer ? report_open_order(*answer) : fetch_closed_order(cluster, fmt::format("/v1/orders/{}", *id));
+  }
   const exchange::ClientOrderQuery query{read_account_key(arguments.account), {*arguments.client_order_id}};
-  return fetch_report(query, fmt::format("/v1/accounts/{}/orders/{}", query.key, query.client_order_id));
+  if (const auto answer = query_or_fail(cluster, arguments.query, query)) return report_open_order(*answer);
+  if (std::optional<OrderReport> report = find_waiting_trigger(cluster, arguments.query, query)) return *report;
+  return fetch_closed_order(cluster, fmt::format("/v1/accounts/{}/orders/{}", query.key, query.client_order_id));
 }
 
 void show_order_status(const OrderStatusArguments& arguments) {
   const load::Cluster cluster = read_running_cluster(arguments.query.cluster);
   const OrderReport report = fetch_order(cluster, arguments);
   if (arguments.query.print_json) return fmt::print("{}\n", json::format_compact(report.document));
-  const auto order = unwrap_or_fail(client::read_record<OrderSummary>(json::Value(report.document)), ExitCode::failure);
   const ExchangeFormat format{cluster};
+  if (const auto& trigger = report.waiting_trigger) {
+    return fmt::print("order {} is a waiting trigger order {}\n  {}\n", trigger->client_order_id, report.source,
+                      format.format_trigger_order(*trigger));
+  }
+  const auto order = unwrap_or_fail(client::read_record<OrderSummary>(json::Value(report.document)), ExitCode::failure);
   fmt::print("order {} (order_id {}) is {}{} {}\n", order.client_order_id, order.order_id,
              enum_to_string(order.status, ""),
              order.cancel_reason ? fmt::format(" ({})", enum_to_string(*order.cancel_reason, "")) : "", report.source);

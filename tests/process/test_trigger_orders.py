@@ -36,6 +36,10 @@ def test_stop_loss_of_an_entry_closes_the_position_without_its_client(shared_loc
         ("take_profit", 20_000),
     ]
     assert account.is_verified
+    status = client.fetch_order_status(1, trader.public_key)
+    assert (status.status, status.price, status.is_verified) == ("waiting", 97_500, True)
+    output = shared_localnet.run_client("order", "status", "--owner", trader.public_key.hex(), "--id", "1").stdout
+    assert "order 1 is a waiting trigger order" in output
 
     publish_price(shared_localnet, client, market, "970")
     wait_until(lambda: not client.fetch_account(trader.public_key).positions, "the position is closed")

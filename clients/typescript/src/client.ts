@@ -261,9 +261,12 @@ export class Client {
     return fetchAccountKey(this.endpoints, accountId);
   }
 
-  /** Unverified. The latest open or closed order with this id, or null. */
+  /** Unverified. The latest waiting, open or closed order with this id, or null. */
   async fetchOrderStatus(clientOrderId: bigint, owner = this.owner): Promise<unverified.OrderStatus | null> {
     unverified.checkInteger("clientOrderId", clientOrderId, 0n, MAX_ID);
+    const account = await this.fetchAccount(owner);
+    const trigger = account?.triggerOrders.find((order) => order.clientOrderId === clientOrderId);
+    if (account && trigger) return unverified.describeWaitingOrder(account, trigger);
     return unverified.fetchOrderStatus(this.endpoints, `${formatAccountPath(owner)}/orders/${clientOrderId}`);
   }
 

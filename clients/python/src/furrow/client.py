@@ -316,7 +316,7 @@ class Client:
         return await self._make_order_id_lookup(order_id).find_open_order()
 
     async def fetch_order_status(self, client_order_id: int, account_key: bytes | None = None) -> OrderStatus | None:
-        """Returns the latest order with this id, open or closed, or None if there has been none."""
+        """Returns the latest order with this id, waiting, open or closed, or None if there has been none."""
         return await self._make_order_lookup(client_order_id, account_key).find_status()
 
     async def fetch_order_status_by_id(self, order_id: int) -> OrderStatus | None:
@@ -368,9 +368,9 @@ class Client:
         account_key: bytes | None = None,
     ) -> AsyncGenerator[market_data.LedgerEntry, None]:
         """Yields each change of the collateral, unverified and the latest first."""
-        route = f"/v1/accounts/{self._resolve_account_key(account_key).hex()}/ledger"
+        key = self._resolve_account_key(account_key)
         filters = market_data.make_filters(self._resolve_optional_market(market), start_ms, end_ms)
-        return market_data.iterate_rows(self._queries, route, "entries", market_data.LEDGER_CODEC, filters)
+        return market_data.iterate_rows(self._queries, key, "ledger", "entries", market_data.LEDGER_CODEC, filters)
 
     def iterate_funding_payments(
         self,
@@ -381,9 +381,9 @@ class Client:
         account_key: bytes | None = None,
     ) -> AsyncGenerator[market_data.FundingPayment, None]:
         """Like `iterate_ledger`, with one row for each position and funding interval."""
-        route = f"/v1/accounts/{self._resolve_account_key(account_key).hex()}/funding"
+        key = self._resolve_account_key(account_key)
         filters = market_data.make_filters(self._resolve_optional_market(market), start_ms, end_ms)
-        return market_data.iterate_rows(self._queries, route, "payments", market_data.FUNDING_CODEC, filters)
+        return market_data.iterate_rows(self._queries, key, "funding", "payments", market_data.FUNDING_CODEC, filters)
 
     def iterate_order_history(
         self,
@@ -394,9 +394,11 @@ class Client:
         account_key: bytes | None = None,
     ) -> AsyncGenerator[market_data.OrderRecord, None]:
         """Like `iterate_ledger`, for the open and closed orders, by their creation."""
-        route = f"/v1/accounts/{self._resolve_account_key(account_key).hex()}/order-history"
+        key = self._resolve_account_key(account_key)
         filters = market_data.make_filters(self._resolve_optional_market(market), start_ms, end_ms)
-        return market_data.iterate_rows(self._queries, route, "orders", market_data.ORDER_HISTORY_CODEC, filters)
+        return market_data.iterate_rows(
+            self._queries, key, "order-history", "orders", market_data.ORDER_HISTORY_CODEC, filters
+        )
 
     def iterate_trigger_history(
         self,
@@ -407,10 +409,10 @@ class Client:
         account_key: bytes | None = None,
     ) -> AsyncGenerator[market_data.TriggerRecord, None]:
         """Like `iterate_ledger`, for the trigger orders that fired or were cancelled."""
-        route = f"/v1/accounts/{self._resolve_account_key(account_key).hex()}/trigger-history"
+        key = self._resolve_account_key(account_key)
         filters = market_data.make_filters(self._resolve_optional_market(market), start_ms, end_ms)
         return market_data.iterate_rows(
-            self._queries, route, "trigger_orders", market_data.TRIGGER_HISTORY_CODEC, filters
+            self._queries, key, "trigger-history", "trigger_orders", market_data.TRIGGER_HISTORY_CODEC, filters
         )
 
     def iterate_trades(self, market: Market | str | int) -> AsyncGenerator[BlockEvents[Fill], None]:

@@ -18,7 +18,7 @@ from furrow.proven_state import ProvenState
 from furrow.queries import QueryRunner
 from furrow.query_results import BlockEvents, BlockFills, E
 from furrow.sequences import get_sequence
-from furrow.transport import Transport
+from furrow.transport import HistoryUnavailableError, Transport
 
 MAX_FILL_LIMIT = 1000
 # The limit of a page of fills starts here. It doubles after a page that took less than this time, and else halves.
@@ -84,6 +84,9 @@ async def iterate_fills(queries: QueryRunner, key: bytes) -> AsyncGenerator[Bloc
         fetch_counts = partial(_fetch_fill_counts, queries.transport, route, limit, next_height)
         answers = await queries.poll_endpoints(route, fetch_counts, queries.node_wait_s, expects_claim=True)
         fill_counts = answers[0].value if len(answers) >= queries.transport.confirmation_count else {}
+        if not fill_counts and sum(answers[0].value.values()) < limit:
+            limit = 1  # The endpoints may have pruned different blocks, and still agree on the next one.
+            continue
         path = f"{route}?proofs=true&{_format_parameters(limit, next_height)}"
         deadline = time.monotonic() + TARGET_PAGE_TIME_S
         verify_page = partial(_verify_fills, queries.verifier, account.id, next_height, fill_counts)
@@ -96,11 +99,16 @@ async def iterate_fills(queries: QueryRunner, key: bytes) -> AsyncGenerator[Bloc
 async def _fetch_fill_counts(
     transport: Transport, route: str, limit: int, next_height: int, endpoint: str, timeout_s: float
 ) -> Answer[dict[int, int]]:
-    """Returns the counts by height, up to a sum of `limit`. Correct nodes can end a page at different heights."""
+    """Returns the counts by height, up to a sum of `limit` or a pruned block. Correct nodes' pages can differ."""
     fill_counts: dict[int, int] = {}
     while limit > 0 and next_height != 0:
         path = f"{route}?{_format_parameters(limit, next_height)}"
-        page = _FILL_COUNT_PAGE_CODEC.parse_json(await transport.fetch_json(endpoint, path, timeout_s))
+        try:
+            page = _FILL_COUNT_PAGE_CODEC.parse_json(await transport.fetch_json(endpoint, path, timeout_s))
+        except HistoryUnavailableError:
+            if fill_counts:
+                break
+            raise
         if (fill_count := sum(block.fill_count for block in page.blocks)) == 0:
             raise ProofError(f"expected fills at height {next_height}, got none")
         fill_counts.update((block.height, block.fill_count) for block in page.blocks)

@@ -11,9 +11,12 @@ from furrow.codec import I32, I64, U16, U32, U64, Codec
 from furrow.errors import InvalidInputError, ProtocolError
 from furrow.events import CancelReason, MarketStatus, RejectReason, TriggerOrderInfo
 from furrow.frames import BookLevel, Candle
+from furrow.poll import Answer
+from furrow.proof_records import AccountQuery
 from furrow.queries import QueryRunner
 from furrow.query_results import StateRecord
 from furrow.subscription import StreamContext, Subscription
+from furrow.transport import StaleAnswerError
 
 CandleInterval = Literal["1m", "3m", "5m", "15m", "30m", "1h", "2h", "4h", "6h", "8h", "12h", "1d"]
 MAX_CANDLE_LIMIT = 1000
@@ -176,9 +179,10 @@ async def fetch_tickers(queries: QueryRunner, market: int | None) -> Tickers:
 
 
 async def iterate_rows(
-    queries: QueryRunner, route: str, list_name: str, codec: Codec[list[T]], filters: dict[str, object]
+    queries: QueryRunner, key: bytes, statement: str, list_name: str, codec: Codec[list[T]], filters: dict[str, object]
 ) -> AsyncGenerator[T, None]:
-    """Yields the elements of the member `list_name` of each page."""
+    """Yields the elements of the member `list_name` of each page, and none if `key` has no account."""
+    route = f"/v1/accounts/{key.hex()}/{statement}"
     cursor: str | None = None
 
     def parse_page(body: Any) -> tuple[list[T], str | None]:
@@ -187,9 +191,18 @@ async def iterate_rows(
             raise ProtocolError(f"next_cursor repeats the cursor {cursor!r:.50}")
         return codec.parse_json(body.get(list_name)), next_cursor
 
-    while True:
+    async def fetch_page(endpoint: str, timeout_s: float) -> Answer[tuple[list[T], str | None]]:
         path = _format_path(queries, route, cursor=cursor, **filters)
-        rows, cursor = await queries.fetch_value(path, parse_page, queries.node_wait_s)
+        if (body := await queries.transport.fetch_json(endpoint, path, timeout_s)) is not None:
+            return Answer(parse_page(body))
+        min_height = queries.verifier.highest_height
+        state = await queries.fetch_current_state(endpoint, timeout_s, AccountQuery(key, False), min_height, True)
+        if state.value.find_account_id(key) is not None:
+            raise StaleAnswerError(f"{path} is not_found")
+        return state.replace_value(([], None))
+
+    while True:
+        rows, cursor = (await queries.poll_endpoints(route, fetch_page, queries.node_wait_s))[0].value
         for row in rows:
             yield row
         if cursor is None:

@@ -85,6 +85,8 @@ class OrderLookup:
         """
         if (state := await self._find_possible_state()) is None:
             return None
+        if (trigger_status := self._find_trigger_status(state)) is not None:
+            return trigger_status
 
         async def fetch_answer(endpoint: str, timeout_s: float) -> Answer[OrderStatus | None]:
             assert state is not None
@@ -106,6 +108,34 @@ class OrderLookup:
             if open_order is not None:
                 return await self.find_status(open_order.order_id)
         return order
+
+    def _find_trigger_status(self, state: ProvenState) -> OrderStatus | None:
+        if isinstance(self._query, OrderQuery) or (account := state.find_account(self._query.key)) is None:
+            return None
+        for order in account.trigger_orders:
+            if order.client_order_id == self._query.client_order_id:
+                status = OrderStatus(
+                    height=state.height,
+                    status="waiting",
+                    account=account.id,
+                    order_id=0,
+                    client_order_id=order.client_order_id,
+                    market=order.market,
+                    side=order.side,
+                    price=order.trigger_price,
+                    filled_quantity=0,
+                    resting_quantity=0,
+                    cancelled_quantity=0,
+                    cancel_reason=None,
+                    next_order_id=None,
+                    closed_height=None,
+                    closed_time_ms=None,
+                    filled_notional=0,
+                    average_fill_price=None,
+                )
+                status.is_verified, status.is_confirmed = state.is_verified, True
+                return status
+        return None
 
     async def _poll_order(self, fetch_answer: AnswerFetcher[Order | None], node_wait_s: float) -> Order | None:
         answers = await self._queries.poll_endpoints(self._path, fetch_answer, node_wait_s)

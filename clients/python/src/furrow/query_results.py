@@ -94,10 +94,13 @@ class OpenOrders(list[Order]):
 
 @dataclass(slots=True)
 class OrderStatus(StateRecord):
-    """An open or closed order. The totals of its fills are None if the validator has pruned its placement."""
+    """An open or closed order. The totals of its fills are None if the validator has pruned its placement.
+
+    A trigger order is `waiting`, with the order_id 0 and its trigger price. `Account.trigger_orders` has its details.
+    """
 
     height: U64
-    status: Literal["open", "filled", "cancelled", "replaced"]
+    status: Literal["open", "filled", "cancelled", "replaced", "waiting"]
     account: U32
     order_id: U64
     client_order_id: U64

@@ -1,7 +1,7 @@
 /** Candles, tickers, order statuses and the statements of an account. None has a proof: each is one endpoint's claim. */
 
 import type { BlockEvents } from "../chain/verifier.js";
-import type { Fill } from "../encoding/records.js";
+import type { Fill, TriggerOrderInfo } from "../encoding/records.js";
 import type { Parsed, Shape } from "../encoding/json.js";
 import { describeValue, InvalidInputError, ProtocolError, rejectUnknownOptions } from "../errors.js";
 import type { Endpoints } from "../network/endpoints.js";
@@ -191,6 +191,32 @@ export async function fetchRecentTrades(
 
 export function fetchTickers(endpoints: Endpoints, market: number | null): Promise<Tickers> {
   return fetchClaim(endpoints, TICKERS_SHAPE, "/v1/tickers", { market: market ?? undefined });
+}
+
+/** A trigger order has no `orderId` until it fires. Its `price` is the trigger price. */
+export function describeWaitingOrder(
+  account: { height: bigint; id: number },
+  { clientOrderId, market, side, triggerPrice }: TriggerOrderInfo,
+): OrderStatus {
+  return {
+    height: account.height,
+    status: "waiting",
+    account: account.id,
+    orderId: 0n,
+    clientOrderId,
+    market,
+    side,
+    price: triggerPrice,
+    filledQuantity: 0n,
+    restingQuantity: 0n,
+    cancelledQuantity: 0n,
+    filledNotional: 0n,
+    averageFillPrice: null,
+    cancelReason: null,
+    nextOrderId: null,
+    closedHeight: null,
+    closedTimeMs: null,
+  };
 }
 
 export function fetchOrderStatus(endpoints: Endpoints, path: string): Promise<OrderStatus | null> {

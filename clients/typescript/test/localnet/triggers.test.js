@@ -14,6 +14,8 @@ test("a stop-loss closes its position, and the take-profit ends with it", async 
   const { triggerOrders } = await trader.fetchAccount();
   const quantities = Object.fromEntries(triggerOrders.map((order) => [order.triggerPrice, order.quantity]));
   assert.deepEqual(quantities, { 90_000: null, 99_600: 20_000n, 110_000: 20_000n });
+  const waiting = await trader.fetchOrderStatus(standalone.clientOrderId);
+  assert.deepEqual([waiting.status, waiting.price], ["waiting", 90_000]);
   checkResult(await trader.executeActions({ type: "cancel_trigger_order", clientOrderId: standalone.clientOrderId }));
 
   const stream = await trader.openAccountStream();
