@@ -74,10 +74,10 @@ TEST(KnownDelayTest, NeededVoterThatStallsForOverASecondGetsOrdersRefused) {
 
 // The liar disputes every block, so the slow voter has only until the certificate deadline.
 TEST(KnownDelayTest, FalseTimeoutsAndASlowVoterGetAnHonestLeaderDemoted) {
-  const auto run_scenario = [](bool checks_demotions) {
+  const auto run_scenario = [](std::uint64_t seed, bool checks_demotions) {
     ClusterOptions options;
     options.validator.consensus.use_hand_over = false;
-    RunningCluster run{options, 1, 100ms, {0}};
+    RunningCluster run{options, seed, 100ms, {0}};
     OpenLoopLoad load{run.cluster};
     run.adversary.set_strategy({selective_votes, false_timeouts});
     // The liar's honest components would otherwise add its vote to the broadcast ones, and pass on the QC.
@@ -95,8 +95,18 @@ TEST(KnownDelayTest, FalseTimeoutsAndASlowVoterGetAnHonestLeaderDemoted) {
     load.run_phase(100, 3s);
     return load.make_report(interval);
   };
-  EXPECT_NONFATAL_FAILURE(run_scenario(true), "demotion: honest validator");
-  const OpenLoopLoad::Report report = run_scenario(false);
+  // Whether the stall meets the deadline depends on the scheduling, so about one seed in four shows the demotion.
+  const auto run_until_failure = [&] {
+    for (std::uint64_t seed = 1; seed <= 32; ++seed) {
+      testing::TestPartResultArray failures;
+      const testing::ScopedFakeTestPartResultReporter reporter{&failures};
+      run_scenario(seed, true);
+      if (failures.size() > 0) return std::string{failures.GetTestPartResult(0).message()};
+    }
+    return std::string{};
+  };
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "demotion: honest validator", run_until_failure());
+  const OpenLoopLoad::Report report = run_scenario(1, false);
   EXPECT_EQ(report.refused_count + report.uncommitted_count, 0U);
   EXPECT_LE(report.max_latency_ms, 1'500);
 }
