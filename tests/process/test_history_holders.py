@@ -3,7 +3,6 @@
 import shutil
 import signal
 
-from fault_run import SMALL_STORAGE_ARGUMENTS
 from governance import Operators
 from localnet import ExitCode, wait_until
 
@@ -14,7 +13,7 @@ def wait_until_voting(validator):
 
 def restart_without_history(validator):
     """The validator keeps only its snapshot, and downloads almost nothing below it."""
-    wait_until(lambda: validator.fetch_metrics()["furrow_storage_snapshot_height"] >= 8, "it has a snapshot")
+    wait_until(lambda: validator.fetch_metrics()["furrow_storage_snapshot_height"] >= 100, "it has a snapshot")
     validator.kill_process(signal.SIGTERM)
     for path in validator.data_directory.iterdir():
         if path.name != "snapshot":
@@ -25,7 +24,7 @@ def restart_without_history(validator):
 
 
 def test_replacement_waits_until_a_quorum_has_the_history(start_localnet):
-    localnet = start_localnet(*SMALL_STORAGE_ARGUMENTS)
+    localnet = start_localnet("--set", "storage.snapshot_interval_blocks=8")
     operators, backfilling_validators = Operators(localnet), localnet.validators[2:]
     key_file, public_key = operators.create_key()
     proposal_file = operators.propose_change({"update_validators": [{"index": 0, "public_key": public_key}]})
