@@ -33,7 +33,7 @@ A reduce-only order has no priority. It takes liquidity, so a trader would use i
 ## Result and cost
 
 In `one_account_takes_cancel_reserve`, all 100 of the trader's cancels committed in every run. With the mean commit rate of the last 0.5 s, so did 123, 127 and 184 of the market maker's 200: each dip between two blocks
-shrank the reserve. With the recent peak, which the window uses too, all 200 did. `one_address_takes_small_client_reserve` passes as well, with none of 84 orders refused.
+shrank the reserve. With the recent peak, which the window uses too, 200 and 132 did. So a large sender still gets less than its 32 KiB/s when the links are saturated. `one_address_takes_small_client_reserve` passes as well, with none of 84 orders refused.
 
 `furrow bench` at 150,000 orders/s on four validators was limited by its generator on the four shared cores, and showed no difference beyond its noise. The effect on goodput at 100 validators is not measured.
 
