@@ -22,7 +22,7 @@ import {
 import type { Context } from "./connection.js";
 import { makeInfo, type OrderFields } from "./converter.js";
 import { makeOrderAction, type OrderParameters } from "./order-actions.js";
-import { fetchOpenOrders } from "./order-lookup.js";
+import { fetchOpenOrders, fetchPlacedOrderStatus } from "./order-lookup.js";
 import { ExchangeQueries, type TriggerParameters } from "./queries.js";
 
 /** ccxt's TICK_SIZE, which it does not export. */
@@ -130,7 +130,7 @@ async function cancelInMarket(
 
 /** Returns the status of a resting order, or throws the cause for which `editOrder` cannot change it. */
 async function fetchEditableOrder(context: Context, clientOrderId: bigint): Promise<OrderStatus> {
-  const order = await context.client.fetchOrderStatus(clientOrderId).catch((error: unknown) => {
+  const order = await fetchPlacedOrderStatus(context, clientOrderId).catch((error: unknown) => {
     if (error instanceof HistoryUnavailableError) return null;
     throw error;
   });

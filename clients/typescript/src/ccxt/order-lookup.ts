@@ -5,7 +5,7 @@ import type { Client } from "../client.js";
 import { bytesToHex } from "../encoding/bytes.js";
 import type { TriggerOrderInfo } from "../encoding/records.js";
 import { HistoryUnavailableError, UnavailableError } from "../errors.js";
-import type { OrderStatus, TriggerRecord } from "../queries/unverified.js";
+import { fetchOrderStatus, type OrderStatus, type TriggerRecord } from "../queries/unverified.js";
 import type { Account, Order } from "../state/results.js";
 import type { Context } from "./connection.js";
 import { fetchRetainedPage } from "./paging.js";
@@ -80,6 +80,12 @@ export async function loadOrderTimes(context: Context, account: Account, orderId
   for (const id of unknownIds) orderTimesMs.set(id, orderTimesMs.get(id) ?? null);
 }
 
+/** Unlike `Client.fetchOrderStatus`, it omits waiting trigger orders, and so fetches no proof of the account. */
+export function fetchPlacedOrderStatus({ client }: Context, clientOrderId: bigint): Promise<OrderStatus | null> {
+  if (!client.owner) throw new ccxt.AuthenticationError("furrow: this call needs privateKey or walletAddress");
+  return fetchOrderStatus(client.endpoints, `/v1/accounts/${bytesToHex(client.owner)}/orders/${clientOrderId}`);
+}
+
 /** Returns the latest order with `clientOrderId`, and the index of its market. */
 export async function fetchLatestOrder(context: Context, clientOrderId: bigint): Promise<[ccxt.Order, number]> {
   const { client, converter, orders: cache } = context;
@@ -92,7 +98,7 @@ export async function fetchLatestOrder(context: Context, clientOrderId: bigint):
   if (waitingTrigger) return convertTrigger(waitingTrigger, "open");
 
   // A node that has pruned cannot deny an order, but its retained blocks can have a trigger order with this id.
-  const answer = await client.fetchOrderStatus(clientOrderId).catch((error: unknown) => {
+  const answer = await fetchPlacedOrderStatus(context, clientOrderId).catch((error: unknown) => {
     if (error instanceof HistoryUnavailableError) return error;
     throw error;
   });
