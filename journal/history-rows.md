@@ -25,6 +25,18 @@ None of the rejected options was built, so their figures are estimates.
 
 The work that a false candidate causes has no limit. Only the secret seed and a probability of 2^-39 for each pair of keys bound it.
 
+## Measurement
+
+Four validators of 0.5.0 ran `furrow bench` for 20 s at 1,000 orders/s, with 50 accounts, 12 markets and funding every 1.5 s. The new code then opened the same directories, and rebuilt the index.
+Both listed every account's statements. This is one warm run each, on three cores of a machine with a load of 79, so the times show only the order of magnitude.
+
+| Query | Rows | 0.5.0 | New | Equal |
+|---|---|---|---|---|
+| Funding | 5,993 | 0.36 s | 0.32 s | All |
+| Ledger | 7,301 | 0.13 s | 0.12 s | All |
+| Order history | 12,447 | 0.81 s | 1.06 s | 25 accounts differed. In the four examined, the first difference was an order that expired between the readings. An earlier run had 12,486 equal rows. |
+| Order status | 530 | 0.44 s | 0.26 s | All |
+
 ## Wrong guesses
 
 - The first test of amendments had 40 blocks, and passed without the fix: the earlier pages had put those blocks into the cache, where they cost 8 KiB each. It needs over 2,048.
