@@ -26,6 +26,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [two-deadlines](two-deadlines.md) | Judging a leader by its delivery, and waiting for slow voters. | Current |
 | [wide-area-rounds](wide-area-rounds.md) | On a wide-area network votes go to all and leaders propose early; longer terms gain nothing. | Current |
 | [paced-proposals](paced-proposals.md) | Real TCP matches the simulator; early proposals leave just in time; what 300 and 1,000 validators need. | Current |
+| [skipping-terms](skipping-terms.md) | A certificate that only moves the term skips those that the previous epoch has used. | Current |
 
 ## Mempool
 
@@ -43,6 +44,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [mempool-cost-bounds](mempool-cost-bounds.md) | Every cost that a peer can cause has a budget. | Current |
 | [admission-by-leader-delay](admission-by-leader-delay.md) | The admission window against additive increase and multiplicative decrease. | Current |
 | [latency-scenario](latency-scenario.md) | Batches on wide-area networks come from nearby peers. | Current |
+| [risk-reducing-requests](risk-reducing-requests.md) | Which requests pass an overload and a nearly full disk, and how signers share the reserves. | Current |
 
 ## Exchange
 
@@ -69,6 +71,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [skippable-events](skippable-events.md) | Events that a decoder can skip, and generated decoders. | Current |
 | [trade-key-loss-budget](trade-key-loss-budget.md) | A loss budget for trade keys. | Current |
 | [subaccounts](subaccounts.md) | A subaccount's key contains its parent's, and a leverage limit only raises the initial margin. | Current |
+| [rules-version-6](rules-version-6.md) | Versions 5 and 6 share their code, and the genesis format gives the version of epoch 0. | Current |
 
 ## Execution and cryptography
 
@@ -90,6 +93,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [page-undo-log](page-undo-log.md) | Readers see the hashed tables through an undo log. | Current |
 | [flat-rules](flat-rules.md) | Flat indexes for the rules. | Current |
 | [state-regressions](state-regressions.md) | Profiles of the preload, the restore, memory and capacity, and what they removed. | Current |
+| [derived-state-checks](derived-state-checks.md) | Tests run with 3-bit hashes, and recompute each cached value. | Current |
 
 ## Storage and sync
 
@@ -104,6 +108,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [sync](sync.md) | Every response is verified on arrival, and peers serve snapshots from memory. | Partly superseded by [snapshot-deltas](snapshot-deltas.md) |
 | [history-index](history-index.md) | Sorted runs of fingerprints name the blocks that a query must read. | Current |
 | [snapshot-or-blocks](snapshot-or-blocks.md) | Choosing between a snapshot and blocks. | Current |
+| [last-copies](last-copies.md) | A key change waits until a quorum holds the history, and a node recomputes damaged results. | Current |
 
 ## Node and gateway
 
@@ -125,6 +130,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [many-subscribers](many-subscribers.md) | 10,000 book subscribers on one node. | Current |
 | [query-timings](query-timings.md) | What each query costs on a million blocks, and in each client. | Current |
 | [queue-limits](queue-limits.md) | Limits on the queues between threads. | Current |
+| [history-rows](history-rows.md) | A row of a history reads a few indexed blocks, whatever its age. | Current |
 
 ## Clients
 
@@ -140,6 +146,9 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [python-verified-reads](python-verified-reads.md) | The Python client verifies what it reads. | Current |
 | [typescript-client](typescript-client.md) | The TypeScript client's signatures. | Current |
 | [stalled-cancels](stalled-cancels.md) | Cancels of an account without allowance. | Current |
+| [retired-keys](retired-keys.md) | An old proof needs a chain of headers, and an epoch id does not determine the keys. | Current |
+| [cancel-rule](cancel-rule.md) | Only evidence ends a cancel, and a cancel delays only what it can affect. | Current |
+| [ccxt-paging](ccxt-paging.md) | A ccxt page ends with a whole timestamp. | Current |
 
 ## Tests and measurements
 
@@ -164,6 +173,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [benchmark-client-flow](benchmark-client-flow.md) | The benchmarks send what clients send. | Current |
 | [release-0.4.0-cost](release-0.4.0-cost.md) | Release 0.4.0 against 0.3.0. | Current |
 | [release-0.5.0-checks](release-0.5.0-checks.md) | Old bug reproductions, chains and programs against release 0.5.0. | Current |
+| [no-divergence-at-scale](no-divergence-at-scale.md) | No validator of 100 diverges at 100,000 orders/s or with 20 million resting orders. | Current |
 
 ## Bugs
 
@@ -350,3 +360,76 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [maintenance-check-counted-links](bugs/maintenance-check-counted-links.md) | The maintenance check counted links |
 | [refetched-batches-blocked-orders](bugs/refetched-batches-blocked-orders.md) | Refetched batches blocked all orders after a restart |
 | [short-disk-replayed-the-chain](bugs/short-disk-replayed-the-chain.md) | A power loss on a short disk replayed the chain |
+| [adopted-retired-key-took-its-address](bugs/adopted-retired-key-took-its-address.md) | An operator that adopted a retired key took over its entry in `peers.json` |
+| [allowance-erased-by-lower-equity](bugs/allowance-erased-by-lower-equity.md) | A transfer, a loss or a liquidation erased the allowance |
+| [appended-schedule-rejected](bugs/appended-schedule-rejected.md) | A cancel-all reported the rejection of an action that its caller never sent |
+| [archived-batches-reported-as-damage](bugs/archived-batches-reported-as-damage.md) | A healthy node reported unreadable heights |
+| [boundary-outage-replayed-terms](bugs/boundary-outage-replayed-terms.md) | After an outage at an epoch's boundary, every term of the outage timed out again |
+| [bridge-cursor-on-pruning-nodes](bugs/bridge-cursor-on-pruning-nodes.md) | The example bridge stopped paying after the loss of its cursor |
+| [browser-query-refused](bugs/browser-query-refused.md) | A page was refused for a query that browsers send |
+| [cancel-all-behind-waiting-requests](bugs/cancel-all-behind-waiting-requests.md) | A cancel-all waited behind a request that only waited |
+| [cancels-refused](bugs/cancels-refused.md) | A nearly full disk or an overload refused cancels |
+| [ccxt-ignored-arguments](bugs/ccxt-ignored-arguments.md) | The ccxt class ignored arguments and settings |
+| [ccxt-pages-lost-rows](bugs/ccxt-pages-lost-rows.md) | The ccxt class's pages lost rows |
+| [ccxt-wrong-orders-and-positions](bugs/ccxt-wrong-orders-and-positions.md) | The ccxt class misreported orders, markets and positions |
+| [change-reported-expired-then-committed](bugs/change-reported-expired-then-committed.md) | `governance submit` reported an expiry, and the change then committed |
+| [changes-displaced-each-other](bugs/changes-displaced-each-other.md) | Waiting changes displaced each other, and each displacement was broadcast |
+| [clients-dropped-retained-rows](bugs/clients-dropped-retained-rows.md) | Clients dropped retained rows, or retried an absent account |
+| [damaged-results-not-recomputed](bugs/damaged-results-not-recomputed.md) | Damaged results stayed lost although all blocks were intact |
+| [destination-taken-as-text](bugs/destination-taken-as-text.md) | A mistyped withdrawal address was paid as text |
+| [dial-to-wrong-validator-closed-its-link](bugs/dial-to-wrong-validator-closed-its-link.md) | A dial to the wrong validator closed the link to it |
+| [early-proposals-dropped-after-first-epoch](bugs/early-proposals-dropped-after-first-epoch.md) | Every early proposal was dropped after the first epoch |
+| [empty-frames-held-a-stream](bugs/empty-frames-held-a-stream.md) | Empty frames kept a Python stream at a false endpoint |
+| [evidence-was-lost](bugs/evidence-was-lost.md) | Evidence of an equivocation was lost or hidden |
+| [false-signals-stalled-the-chain](bugs/false-signals-stalled-the-chain.md) | False upgrade signals could stall the chain |
+| [fired-order-status-lacked-its-fill](bugs/fired-order-status-lacked-its-fill.md) | The status of a fired stop-loss had no complete proof |
+| [follower-believed-its-clock](bugs/follower-believed-its-clock.md) | A follower took its clock's error for a lag, or for none |
+| [governance-inputs](bugs/governance-inputs.md) | Governance and genesis commands mishandled valid and invalid input |
+| [halt-disabled-stale-margin](bugs/halt-disabled-stale-margin.md) | A halt disabled the margin of a stale market |
+| [index-paused-under-load](bugs/index-paused-under-load.md) | Heavy load made a validator's histories unavailable |
+| [isolated-margin-left-behind](bugs/isolated-margin-left-behind.md) | An isolated position lost more than its margin, and margin stayed behind |
+| [lagging-node-denied-market](bugs/lagging-node-denied-market.md) | A lagging node denied a listed market |
+| [liquidation-left-opening-triggers](bugs/liquidation-left-opening-triggers.md) | A liquidation left opening trigger orders armed |
+| [loss-budget-allowed-a-refill-too](bugs/loss-budget-allowed-a-refill-too.md) | Trade keys could lose 17% in a day |
+| [old-row-blocked-history](bugs/old-row-blocked-history.md) | One row blocked an account's older history |
+| [old-state-passed-as-current](bugs/old-state-passed-as-current.md) | Old state passed as current |
+| [one-order-detached-millions](bugs/one-order-detached-millions.md) | One order stopped commits for 6 s |
+| [oracle-key-filled-disks](bugs/oracle-key-filled-disks.md) | One oracle key wrote 800 GB a day to every disk |
+| [other-client-evicted-proof-parts](bugs/other-client-evicted-proof-parts.md) | One client made another's large proofs fail |
+| [oversized-destination](bugs/oversized-destination.md) | One account wrote 720 GB a day to every disk |
+| [page-click-hit-another-row](bugs/page-click-hit-another-row.md) | A click on the trading page cancelled or closed another row |
+| [page-form-sent-another-order](bugs/page-form-sent-another-order.md) | The order form sent another order than was meant |
+| [page-misreported-outcomes](bugs/page-misreported-outcomes.md) | The trading page misreported outcomes, and signed with keys that were given up |
+| [pages-gave-false-account](bugs/pages-gave-false-account.md) | The web pages gave a false account of unusual states |
+| [price-levels-collide](bugs/price-levels-collide.md) | An order joined another market's price level |
+| [prices-without-an-honest-majority](bugs/prices-without-an-honest-majority.md) | A first price, or a removed key's, lacked an honest majority |
+| [pruning-hid-retained-history](bugs/pruning-hid-retained-history.md) | Pruning hid history that was retained |
+| [publishers-and-listings](bugs/publishers-and-listings.md) | A market's listing stopped the price publishers |
+| [python-batch-passed-its-predecessor](bugs/python-batch-passed-its-predecessor.md) | A withdrawal of a batch passed its refused predecessor |
+| [python-cancel-deadline-shortened](bugs/python-cancel-deadline-shortened.md) | A logged id or a false status dropped a cancel |
+| [python-proxy-error-dropped-cancels](bugs/python-proxy-error-dropped-cancels.md) | One HTTP 404 of a reverse proxy dropped a cancel |
+| [python-restart-left-old-requests](bugs/python-restart-left-old-requests.md) | An old order executed after a restarted program's cancel-all |
+| [python-waiting-export-reported-as-expired](bugs/python-waiting-export-reported-as-expired.md) | An executed withdrawal was reported as expired |
+| [query-exception-ended-node](bugs/query-exception-ended-node.md) | An exception in a query would end the node |
+| [reopening-put-oracles-into-cooldown](bugs/reopening-put-oracles-into-cooldown.md) | Reopening a market put every oracle into cooldown |
+| [replace-skipped-exit-check](bugs/replace-skipped-exit-check.md) | A replaced entry fired its exit at once |
+| [replaced-order-lost-reductions](bugs/replaced-order-lost-reductions.md) | A replaced order's status omitted its reductions |
+| [replacements-lost-history](bugs/replacements-lost-history.md) | Replacing every validator lost the history |
+| [resend-refused-after-upgrade](bugs/resend-refused-after-upgrade.md) | The resend of an executed request was refused |
+| [retired-keys-forged-results](bugs/retired-keys-forged-results.md) | Retired keys forged results despite a trusted epoch |
+| [revoked-keys-trigger-orders](bugs/revoked-keys-trigger-orders.md) | A stolen key's trigger orders outlasted its revocation |
+| [session-table-without-capital](bugs/session-table-without-capital.md) | The session table could be filled without capital |
+| [single-cancel-behind-void-cancels](bugs/single-cancel-behind-void-cancels.md) | A single cancel waited 60 s behind cancels without an order |
+| [spare-left-as-damaged](bugs/spare-left-as-damaged.md) | A crash at a segment change left a damaged file |
+| [stale-margin-cache](bugs/stale-margin-cache.md) | A cached margin paid out too much, and then no validator restarted |
+| [start-limits-and-signals](bugs/start-limits-and-signals.md) | A limit aborted a starting node, and an early SIGHUP ended it |
+| [stop-loss-without-liquidity](bugs/stop-loss-without-liquidity.md) | A stop-loss that met no liquidity was gone |
+| [streams-ended-during-backfill](bugs/streams-ended-during-backfill.md) | A restart of one's own node ended every event stream |
+| [streams-fetched-epochs-for-each-frame](bugs/streams-fetched-epochs-for-each-frame.md) | Python streams fetched the epoch proofs for most frames |
+| [ticker-counted-trades-before-its-start](bugs/ticker-counted-trades-before-its-start.md) | A ticker counted trades from before its start |
+| [trade-key-enlarged-owners-exit](bugs/trade-key-enlarged-owners-exit.md) | A trade key enlarged the owner's exit beyond its loss budget |
+| [trigger-order-skipped-schedule-check](bugs/trigger-order-skipped-schedule-check.md) | A trigger order outlived the dead man's switch |
+| [typescript-reads-at-their-limits](bugs/typescript-reads-at-their-limits.md) | TypeScript's streams and queries failed at their limits |
+| [typescript-single-connection](bugs/typescript-single-connection.md) | The TypeScript client withheld cancels |
+| [typescript-transfer-created-recipient](bugs/typescript-transfer-created-recipient.md) | A TypeScript transfer created the account of a mistyped recipient |
+| [waiting-trigger-order-not-found](bugs/waiting-trigger-order-not-found.md) | A waiting stop-loss "did not exist" |
