@@ -7,6 +7,7 @@ from browser_support import open_page, read_texts, wait_for_element
 from governance import Operators
 from localnet import wait_until
 from python_client_support import Proxy, create_funded_keys, list_endpoints, make_trade
+from test_python_pruning import is_unavailable
 from trading_page_support import click_element, look_up, open_account, open_trading_page, read_table, submit_form
 
 
@@ -80,7 +81,7 @@ def test_lookup_finds_an_own_trigger_order(browser, shared_localnet, key_file):
 def test_lookup_names_a_pruned_block(browser, start_localnet):
     settings = ("retention_age_s=1", "segment_bytes=20000", "snapshot_interval_blocks=10")
     validator = start_localnet(*(f"--set=storage.{setting}" for setting in settings)).validators[0]
-    wait_until(lambda: validator.try_fetch_json("/v1/blocks/1/finality") is None, "height 1 is pruned")
+    wait_until(lambda: is_unavailable(validator, 1), "height 1 is pruned")
     open_ready_page(browser, validator.api_url)
     click_element(browser, "#open-lookup")
     look_up(browser, "block", 1, "no endpoint has served this history")

@@ -177,7 +177,8 @@ def test_proof_that_a_client_kept_still_verifies(network: OldNetwork) -> None:
 
 def test_nodes_upgrade_one_by_one_with_their_old_files(network: OldNetwork) -> None:
     config_file, snapshot_file = (network.directory / "validator-0" / name for name in ("node.toml", "data/snapshot"))
-    config_file.write_text(re.sub(r"(?m)^snapshot_interval_blocks = .*", "", config_file.read_text()))
+    if network.rules_version < 5:  # Only a conversion then causes a snapshot. Version 5 needs none.
+        config_file.write_text(re.sub(r"(?m)^snapshot_interval_blocks = .*", "", config_file.read_text()))
     old_snapshot = snapshot_file.read_bytes()
     first = network.start_node("validator-0")
     old_header = network.list_old_records("header")[0]
