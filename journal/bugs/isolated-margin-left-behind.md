@@ -12,7 +12,9 @@ All three clients transferred the margin without reading the subaccount, returne
 
 ## Fix
 
-An opening call transfers, reads the subaccount, returns whatever exceeds its margin if there is no position, and only then reads the price. Reading after the transfer also covers an interrupted call's transfer that was still in flight. After every order, the clients return all margin if no position remains, and the excess if the order has reversed the position or a stop-loss had just ended it. A failure of that step is a `MarginTransferError` with the result, or exit code 10. One client's calls for a market run in turn. A close succeeds if the subaccount never existed.
+An opening call reads the subaccount, transfers, returns what an earlier position left, and only then reads the price. After every order, the clients return all margin if no position remains, the call's margin if the order added nothing to the position, and the excess if the earlier position has ended. A failure of that step is a `MarginTransferError` with the result, or exit code 10. One client opens in turn in each market. A close succeeds if the subaccount never existed.
+
+The first attempt read the subaccount only after the transfer, and ran closes in turn too. The tests `concurrent_isolated_commands_take_each_others_margin`, `isolated_close_waits_behind_open` and `unfilled_isolated_order_adds_margin` showed that two commands then took each other's margin as old, that a close waited 3 s behind a refused transfer, and that a failed order still added its margin.
 
 ## Tests
 
@@ -20,4 +22,4 @@ An opening call transfers, reads the subaccount, returns whatever exceeds its ma
 
 ## Cost
 
-An opening call makes two more queries. Two programs that open positions in one isolated subaccount at the same moment can return each other's margin, and the second order is then rejected or less well covered.
+An opening call makes two more queries, or three after a stop-loss. Another program's margin still counts as old if it stays without a position throughout this call's transfer, and that program's order is then rejected.

@@ -12,7 +12,7 @@ In both, one unknown symbol dropped its whole line. The example never asked for 
 
 ## Fix
 
-An unknown symbol skips only its own price, and is reported. It causes a refresh of the markets at most every 2 s.
+An unknown symbol skips only its own price, and is reported. It causes a refresh of the markets at most every 2 s. The first attempt refreshed in line, and `unlisted_symbol_stalls_oracle_example` showed that a lagging node then held all prices for 30 s. The example now refreshes on another thread, and the command only while it has no other price, whose result would bring the epochs.
 
 ## Tests
 

@@ -176,7 +176,7 @@ struct AddedMargin {
   exchange::Amount margin = 0;
 };
 
-// Returns all if no position remains. One that `addition` has newly opened or reversed keeps only its margin.
+// Returns all if no position remains.
 void return_isolated_margin(load::Cluster& cluster, const OrderArguments& arguments,
                             const std::optional<AddedMargin>& addition, exchange::Quantity filled_quantity) {
   const auto account = query_account(cluster, arguments);
@@ -184,13 +184,16 @@ void return_isolated_margin(load::Cluster& cluster, const OrderArguments& argume
   if (account->positions.empty()) return transfer_to_parent(cluster, arguments, account->withdrawable_amount);
   if (!addition) return;
   const auto position = std::ranges::find(account->positions, addition->order.market, &exchange::PositionInfo::market);
-  if (position == account->positions.end()) return;
-  const exchange::SignedQuantity lots = addition->order.side == exchange::Side::buy ? position->size : -position->size;
-  if (lots > 0 && std::cmp_less_equal(lots, filled_quantity.value))
+  const exchange::SignedQuantity size = position == account->positions.end() ? 0 : position->size;
+  const exchange::SignedQuantity lots = addition->order.side == exchange::Side::buy ? size : -size;
+  if (lots <= 0 || filled_quantity.value == 0) {  // The order added nothing to the position.
+    transfer_to_parent(cluster, arguments, std::min(addition->margin, account->withdrawable_amount));
+  } else if (std::cmp_less_equal(lots, filled_quantity.value)) {  // The earlier position has ended.
     transfer_to_parent(cluster, arguments, std::min(account->equity - addition->margin, account->withdrawable_amount));
+  }
 }
 
-// Calls execute_order(filled_quantity), which can set `addition`, and then returns the margin. The exit code tells the
+// Calls execute_order(filled_quantity) and then returns the margin. The exit code tells the
 // order's outcome, because that of a failed transfer would say that nothing has executed.
 void execute_isolated_order(load::Cluster& cluster, const OrderArguments& arguments,
                             const std::function<void(exchange::Quantity&)>& execute_order,
@@ -220,13 +223,16 @@ void open_isolated_position(load::Cluster& cluster, const OrderArguments& parent
   const OrderArguments arguments = select_isolated_subaccount(parent_arguments, order.market);
   std::ignore = parse_slippage(arguments);  // An invalid option must precede the transfer.
   std::ignore = attach_exits(cluster, arguments, order);
+  const auto old_account = query_account(cluster, arguments);
   submit_for_account(cluster, parent_arguments, exchange::Transfer{read_account_key(arguments.account), margin});
   std::optional<AddedMargin> addition;
+  if (old_account && !old_account->positions.empty()) addition = {order, margin};
   const auto execute_order = [&](exchange::Quantity& filled_quantity) {
-    // A stop-loss, a liquidation or an interrupted command can have left margin, which must not be at risk.
-    const auto account = query_account(cluster, arguments);
-    if (account && account->positions.empty()) transfer_to_parent(cluster, arguments, account->equity - margin);
-    if (account && !account->positions.empty()) addition = {order, margin};
+    // A stop-loss, a liquidation or an interrupted command has left this amount, unless another program now uses it.
+    const exchange::Amount old_margin = old_account && !addition ? old_account->withdrawable_amount : 0;
+    const auto account = old_margin > 0 ? query_account(cluster, arguments) : std::nullopt;
+    if (account && account->positions.empty())
+      transfer_to_parent(cluster, arguments, std::min(old_margin, account->withdrawable_amount - margin));
     execute_market_order(cluster, arguments, order, filled_quantity);
   };
   execute_isolated_order(cluster, arguments, execute_order, addition);

@@ -80,6 +80,8 @@ class PriceReader {
     do {
       read_input();
     } while (!has_ended_ && read_time_since_boot() < deadline && wait_for_input({}));
+    // The proof of these prices' result brings the later epochs, so a download would only delay the next ones.
+    if (!prices_.empty()) next_refresh_time_ = read_time_since_boot() + kMarketRefreshInterval;
     return std::exchange(prices_, {});
   }
 

@@ -115,10 +115,11 @@ def test_new_position_holds_no_margin_of_one_that_another_order_ended(trader):
     assert trader.fetch_subaccount() == (LOTS, pytest.approx(200, abs=2))
 
 
-def test_reversal_holds_only_its_margin_and_other_orders_add_theirs(trader):
+def test_reversal_holds_only_its_margin_and_only_an_increase_adds_margin(trader):
     assert trader.run_calls(("buy", "2", "3000")) == trader.run_calls(("buy", "1", "100")) == ""
     assert trader.run_calls(("sell", "2", "100")) == ""
-    assert trader.fetch_subaccount() == (LOTS, pytest.approx(3200, abs=10))
+    assert trader.run_calls(("buy", "500", "300")) != ""  # Its margin does not suffice.
+    assert trader.fetch_subaccount() == (LOTS, pytest.approx(3100, abs=10))
     assert trader.run_calls(("sell", "2", "200")) == ""
     assert trader.fetch_subaccount() == (-LOTS, pytest.approx(200, abs=2))
 

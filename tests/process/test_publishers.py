@@ -13,7 +13,7 @@ from aiohttp import web
 
 import furrow
 from governance import Operators
-from localnet import TIMEOUT_S, make_command
+from localnet import TIMEOUT_S, make_command, wait_until
 from python_client_support import EXAMPLE_ENVIRONMENT, Proxy, decode_request, make_example_command
 
 
@@ -142,5 +142,10 @@ def test_publisher_that_starts_after_a_listing_publishes_the_new_market(start_pu
     operators.apply_change({"add_markets": [{"symbol": f"NEW{index}-PERP", "max_open_interest": 10**8}]})
     shared_localnet.wait_until_ready(max(node.get_committed_height() for node in shared_localnet.validators) + 5)
     publisher, time_ms = start_publisher(), read_time_ms()
-    finish_input(publisher, format_price_line({f"NEW{index}-PERP": 50}, time_ms))
+
+    def is_published():
+        publisher.stdin.write(format_price_line({f"NEW{index}-PERP": 50}, time_ms))
+        return select.select([publisher.stdout], [], [], 0.5)[0]
+
+    wait_until(is_published, "a price of the new market commits")
     assert publisher.reports == {(time_ms, index, 5_000)}

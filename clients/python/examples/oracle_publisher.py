@@ -4,6 +4,7 @@ import argparse
 import json
 import os
 import sys
+import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import Future, wait
@@ -17,7 +18,7 @@ import furrow
 MAX_LINE_BYTES = 1 << 20
 MIN_TIME_MS = 10**12  # September 2001. A lower value is a time in seconds.
 MAX_PRICES_PER_REQUEST = 256
-# Unknown symbols cause a query of the markets at most this often.
+# Unknown symbols cause a query of the markets at most this often. Only the first query is awaited, for this long.
 MARKET_REFRESH_INTERVAL_S = 2.0
 
 
@@ -38,22 +39,33 @@ class Publisher:
         self.client = client
         self.futures: set[Future[furrow.Result]] = set()
         self.has_failure = False
-        self.next_refresh_time = time.monotonic()
+        self.has_refreshed = threading.Event()
+        self.needs_refresh = threading.Event()
+        self.first_refresh_deadline = time.monotonic() + MARKET_REFRESH_INTERVAL_S
+        threading.Thread(target=self.refresh_markets, daemon=True).start()
 
     def report_failure(self, message: str) -> None:
         self.has_failure = True
         print(message, file=sys.stderr)
 
+    def refresh_markets(self) -> None:
+        """The client learns of a listing only from a verified answer. A slow query must delay no price."""
+        while True:
+            with suppress(furrow.FurrowError):
+                self.client.fetch_markets()
+            self.has_refreshed.set()
+            time.sleep(MARKET_REFRESH_INTERVAL_S)
+            self.needs_refresh.wait()
+            self.needs_refresh.clear()
+
     def find_market(self, symbol: str) -> furrow.Market | None:
-        """The client learns of a listing only from a verified answer."""
         with suppress(furrow.InvalidInputError):
             return self.client.get_market(symbol)
-        if time.monotonic() < self.next_refresh_time:
-            return None
-        with suppress(furrow.UnavailableError):
-            self.client.fetch_markets()
-        self.next_refresh_time = time.monotonic() + MARKET_REFRESH_INTERVAL_S
-        return self.find_market(symbol)
+        self.has_refreshed.wait(self.first_refresh_deadline - time.monotonic())
+        with suppress(furrow.InvalidInputError):
+            return self.client.get_market(symbol)
+        self.needs_refresh.set()
+        return None
 
     def parse_line(self, line: bytes) -> list[tuple[int, furrow.OraclePrice]]:
         """Returns each price with its time. A feed can include a market before its listing, which skips only that."""

@@ -78,7 +78,7 @@ export class Client {
   private readonly controller = new AbortController();
   /** For the ccxt class only. */
   readonly endpoints: Endpoints;
-  private readonly lastIsolatedCalls = new Map<number, Promise<unknown>>();
+  private readonly lastIsolatedOpenings = new Map<number, Promise<unknown>>();
   private marketList: { epoch?: Epoch; markets: readonly Market[] } = { markets: [] };
   private readonly submitter: Submitter | undefined;
 
@@ -214,9 +214,14 @@ export class Client {
     const order = this.getMarket(selector).makeMarketOrder(side, 1, quantity, slippage);
     if (exits.length > 0) attachExits(order, ...exits);
     const amount = this.collateral.parseDecimal(margin);
-    return this.runIsolated(selector, (isolated, subaccount) =>
-      isolated.openPosition(side, amount, () => subaccount.executeMarketOrder(selector, side, quantity, options)),
-    );
+    const openPosition = () =>
+      this.runIsolated(selector, (isolated, subaccount) =>
+        isolated.openPosition(side, amount, () => subaccount.executeMarketOrder(selector, side, quantity, options)),
+      );
+    // One market's positions open in turn, so that no call takes another's margin as old.
+    const call = (this.lastIsolatedOpenings.get(order.market) ?? Promise.resolve()).then(openPosition, openPosition);
+    this.lastIsolatedOpenings.set(order.market, call);
+    return call;
   }
 
   /** Calls `closePosition` for the market's isolated subaccount. If no position remains, its margin returns. */
@@ -374,7 +379,6 @@ export class Client {
     );
   }
 
-  /** One market's calls run in turn, so that none moves another's margin. */
   private async runIsolated<T>(
     selector: MarketSelector,
     run: (isolated: IsolatedSubaccount, subaccount: Client) => Promise<T>,
@@ -382,20 +386,15 @@ export class Client {
     if (!this.options.key || !areBytesEqual(this.options.key.publicKey, checkOwner(this.owner)))
       throw new InvalidInputError("isolated margin needs the owner key of the parent, not a trade key or a subaccount");
     const market = this.getMarket(selector).index;
-    const runCall = async () => {
-      const subaccount = this.openSubaccount(FIRST_ISOLATED_SUBACCOUNT + market);
-      try {
-        return await run(
-          new IsolatedSubaccount(this.getMarginAccount(), subaccount.getMarginAccount(), market),
-          subaccount,
-        );
-      } finally {
-        subaccount.close();
-      }
-    };
-    const call = (this.lastIsolatedCalls.get(market) ?? Promise.resolve()).then(runCall, runCall);
-    this.lastIsolatedCalls.set(market, call);
-    return call;
+    const subaccount = this.openSubaccount(FIRST_ISOLATED_SUBACCOUNT + market);
+    try {
+      return await run(
+        new IsolatedSubaccount(this.getMarginAccount(), subaccount.getMarginAccount(), market),
+        subaccount,
+      );
+    } finally {
+      subaccount.close();
+    }
   }
 
   private getMarginAccount(): MarginAccount {

@@ -5,8 +5,9 @@
 
 import type { Action, Side } from "./encoding/records.js";
 import { describeError, FurrowError } from "./errors.js";
+import { getMagnitude } from "./integers.js";
 import { checkResult, type MarketOrderResult } from "./market-orders.js";
-import type { Result } from "./requests/outcomes.js";
+import { OutcomeUnknownError, type Result } from "./requests/outcomes.js";
 import type { Account } from "./state/results.js";
 
 /** The order executed, with `result`, but its margin may not have returned to the parent. */
@@ -43,58 +44,67 @@ export class IsolatedSubaccount {
     margin: bigint,
     executeOrder: () => Promise<MarketOrderResult>,
   ): Promise<MarketOrderResult> {
+    const account = await this.subaccount.fetchAccount();
     checkResult(await this.parent.executeActions({ type: "transfer", recipient: this.subaccount.key, amount: margin }));
-    const { hadPosition, result } = await this.returnMarginOnFailure(async () => {
-      // A stop-loss, a liquidation or an interrupted call can have left margin, which must not be at risk.
-      const account = await this.subaccount.fetchAccount();
-      if (account?.positions.length === 0) await this.transferToParent(account.equity - margin);
-      return { hadPosition: Boolean(account?.positions.length), result: await executeOrder() };
+    const result = await this.returnMarginOnFailure(margin, async () => {
+      if (account?.positions.length === 0) await this.returnOldMargin(account.withdrawableAmount, margin);
+      return executeOrder();
     });
-    const filledSize = side === "buy" ? result.filledQuantity : -result.filledQuantity;
-    return this.finishOrder(result, hadPosition ? filledSize : 0n, margin);
+    if (!account?.positions.length) return this.finishOrder(result);
+    return this.finishOrder(result, margin, side === "buy" ? result.filledQuantity : -result.filledQuantity);
   }
 
   async closePosition(executeOrder: () => Promise<MarketOrderResult | null>): Promise<MarketOrderResult | null> {
     // If the parent has no account either, `executeOrder` reports that.
     if (!(await this.subaccount.fetchAccount()) && (await this.parent.fetchAccount())) return null;
-    const result = await this.returnMarginOnFailure(executeOrder);
+    const result = await this.returnMarginOnFailure(0n, executeOrder);
     if (result) return this.finishOrder(result);
     await this.returnMargin();
     return null;
   }
 
-  private async returnMarginOnFailure<T>(execute: () => Promise<T>): Promise<T> {
+  /** A stop-loss, a liquidation or an interrupted call has left `amount`, unless another program now uses it. */
+  private async returnOldMargin(amount: bigint, newMargin: bigint): Promise<void> {
+    const account = amount > 0n ? await this.subaccount.fetchAccount() : null;
+    if (account?.positions.length === 0) await this.transferToParent(amount, account.withdrawableAmount - newMargin);
+  }
+
+  private async returnMarginOnFailure<T>(margin: bigint, execute: () => Promise<T>): Promise<T> {
     try {
       return await execute();
     } catch (error) {
-      await this.returnMargin().catch(() => undefined); // `closeIsolatedPosition` repeats it.
+      // `closeIsolatedPosition` repeats a failed transfer.
+      await this.returnMargin(error instanceof OutcomeUnknownError ? 0n : margin).catch(() => undefined);
       throw error;
     }
   }
 
-  private async finishOrder(result: MarketOrderResult, filledSize = 0n, margin = 0n): Promise<MarketOrderResult> {
+  private async finishOrder(result: MarketOrderResult, margin = 0n, filledSize = 0n): Promise<MarketOrderResult> {
     try {
-      await this.returnMargin(filledSize, margin);
+      await this.returnMargin(margin, filledSize);
     } catch (error) {
       throw new MarginTransferError(result, error); // `error` would say that nothing has executed.
     }
     return result;
   }
 
-  /** Returns all if no position remains. One that `filledSize` has newly opened or reversed keeps only `margin`. */
-  private async returnMargin(filledSize = 0n, margin = 0n): Promise<void> {
+  /** Returns all if no position remains. Otherwise an order has brought `margin`, and filled `filledSize`. */
+  private async returnMargin(margin = 0n, filledSize = 0n): Promise<void> {
     const account = await this.subaccount.fetchAccount();
     if (!account) return;
     const { equity, positions, withdrawableAmount } = account;
     const size = positions.find((position) => position.market === this.market)?.size ?? 0n;
     if (positions.length === 0) {
-      await this.transferToParent(withdrawableAmount);
-    } else if ((size > 0n && size <= filledSize) || (size < 0n && size >= filledSize)) {
-      await this.transferToParent(equity - margin < withdrawableAmount ? equity - margin : withdrawableAmount);
+      await this.transferToParent(withdrawableAmount, withdrawableAmount);
+    } else if (size * filledSize <= 0n) {
+      await this.transferToParent(margin, withdrawableAmount); // The order added nothing to the position.
+    } else if (getMagnitude(size) <= getMagnitude(filledSize)) {
+      await this.transferToParent(equity - margin, withdrawableAmount); // The earlier position has ended.
     }
   }
 
-  private async transferToParent(amount: bigint): Promise<void> {
+  private async transferToParent(excess: bigint, maxAmount: bigint): Promise<void> {
+    const amount = excess < maxAmount ? excess : maxAmount;
     if (amount <= 0n) return;
     const transfer = { type: "transfer_to_existing_account", recipient: this.parent.key, amount } as const;
     checkResult(await this.subaccount.executeActions(transfer));

@@ -12,6 +12,7 @@ from furrow.errors import FurrowError, InvalidInputError
 from furrow.keys import Key
 from furrow.market_orders import MarketOrderResult
 from furrow.query_results import Account
+from furrow.request_errors import OutcomeUnknownError
 from furrow.subaccounts import FIRST_ISOLATED_SUBACCOUNT, derive_subaccount_key
 from furrow.units import Number
 
@@ -42,7 +43,7 @@ class MarginTransferError(FurrowError):
 
 
 class IsolatedSubaccount:
-    """One client has one for each subaccount, and runs its calls in turn, so that none moves another's margin."""
+    """One client has one for each subaccount, and opens in turn, so that no call takes another's margin as old."""
 
     def __init__(self, client: "Client", parent: Key, market: int, fetch_account: AccountFetcher) -> None:
         if parent.owner not in (None, parent.public_key):
@@ -53,68 +54,73 @@ class IsolatedSubaccount:
         self._parent = parent
         self._market = market
         self._fetch_account = fetch_account
-        self._lock = asyncio.Lock()
+        self._opening_lock = asyncio.Lock()
         self._account_key = derive_subaccount_key(parent.public_key, FIRST_ISOLATED_SUBACCOUNT + market)
         self._key = parent.as_subaccount(FIRST_ISOLATED_SUBACCOUNT + market)
 
     async def open_position(
         self, side: Side, margin: int, execute_order: Callable[[Key], Awaitable[MarketOrderResult]]
     ) -> MarketOrderResult:
-        async with self._lock:
+        async with self._opening_lock:
+            account = await self._fetch_account(self._account_key)
             transfer = Transfer(self._account_key, margin)
             (await self._client.execute_actions(transfer, key=self._parent)).raise_for_rejection()
             try:
-                # A stop-loss, a liquidation or an interrupted call can have left margin, which must not be at risk.
-                account = await self._fetch_account(self._account_key)
-                if account and not account.positions and account.equity > margin:
-                    await self._transfer_to_parent(account.equity - margin)
+                if account and not account.positions:
+                    await self._return_old_margin(account.withdrawable_amount, margin)
                 result = await execute_order(self._key)
             except FurrowError as error:
-                await self._return_margin_after_failure(error)
+                await self._return_margin_after_failure(error, 0 if isinstance(error, OutcomeUnknownError) else margin)
                 raise
-            had_position = bool(account and account.positions)
-            filled_size = result.filled_quantity * (1 if side == "buy" else -1)
-            return await self._finish_order(result, filled_size if had_position else 0, margin)
+            if not (account and account.positions):
+                return await self._finish_order(result)
+            return await self._finish_order(result, margin, result.filled_quantity * (1 if side == "buy" else -1))
 
     async def close_position(self, max_slippage: Number) -> MarketOrderResult | None:
-        async with self._lock:
-            if not await self._fetch_account(self._account_key):
-                if not await self._fetch_account(self._parent.public_key):
-                    raise InvalidInputError(f"key {self._parent.public_key.hex()} has no account")
-                return None
-            try:
-                result = await self._client.close_position(self._market, max_slippage=max_slippage, key=self._key)
-            except FurrowError as error:  # A stop-loss can have closed the position since the query.
-                await self._return_margin_after_failure(error)
-                raise
-            if result is not None:
-                return await self._finish_order(result)
-            await self._return_margin()
+        if not await self._fetch_account(self._account_key):
+            if not await self._fetch_account(self._parent.public_key):
+                raise InvalidInputError(f"key {self._parent.public_key.hex()} has no account")
             return None
+        try:
+            result = await self._client.close_position(self._market, max_slippage=max_slippage, key=self._key)
+        except FurrowError as error:  # A stop-loss can have closed the position since the query.
+            await self._return_margin_after_failure(error)
+            raise
+        if result is not None:
+            return await self._finish_order(result)
+        await self._return_margin()
+        return None
+
+    async def _return_old_margin(self, amount: int, new_margin: int) -> None:
+        """A stop-loss, a liquidation or an interrupted call has left `amount`, unless another program now uses it."""
+        if amount > 0 and (account := await self._fetch_account(self._account_key)) and not account.positions:
+            await self._transfer_to_parent(min(amount, account.withdrawable_amount - new_margin))
 
     async def _finish_order(
-        self, result: MarketOrderResult, filled_size: int = 0, margin: int = 0
+        self, result: MarketOrderResult, margin: int = 0, filled_size: int = 0
     ) -> MarketOrderResult:
         try:
-            await self._return_margin(filled_size, margin)
+            await self._return_margin(margin, filled_size)
         except FurrowError as error:  # It would say that nothing has executed.
             raise MarginTransferError(result, error) from error
         return result
 
-    async def _return_margin_after_failure(self, error: FurrowError) -> None:
+    async def _return_margin_after_failure(self, error: FurrowError, margin: int = 0) -> None:
         try:
-            await self._return_margin()
+            await self._return_margin(margin)
         except FurrowError as transfer_error:
             error.add_note(f"close_isolated_position returns the margin, which may remain: {transfer_error}")
 
-    async def _return_margin(self, filled_size: int = 0, margin: int = 0) -> None:
-        """Returns all if no position remains. One that `filled_size` has opened or reversed keeps only `margin`."""
+    async def _return_margin(self, margin: int = 0, filled_size: int = 0) -> None:
+        """Returns all if no position remains. Otherwise an order has brought `margin`, and filled `filled_size`."""
         if not (account := await self._fetch_account(self._account_key)):
             return
         size = sum(position.size for position in account.positions if position.market == self._market)
         if not account.positions:
             await self._transfer_to_parent(account.withdrawable_amount)
-        elif 0 < size <= filled_size or filled_size <= size < 0:
+        elif size * filled_size <= 0:  # The order added nothing to the position.
+            await self._transfer_to_parent(min(margin, account.withdrawable_amount))
+        elif abs(size) <= abs(filled_size):  # The earlier position has ended.
             await self._transfer_to_parent(min(account.equity - margin, account.withdrawable_amount))
 
     async def _transfer_to_parent(self, amount: int) -> None:
