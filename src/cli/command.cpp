@@ -7,6 +7,7 @@
 #include <charconv>
 #include <cmath>
 #include <csignal>
+#include <fstream>
 
 namespace furrow::cli {
 namespace {
@@ -26,6 +27,15 @@ void raise_open_file_limit() {
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
   limit.rlim_cur = limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// A core dump would hold private keys. Linux ignores an RLIMIT_CORE of 0 for a piped core_pattern, but starts no
+// handler if it is 1. The filter excludes all memory where a hard limit of 0 forbids that value. Unlike
+// PR_SET_DUMPABLE, neither keeps the process's user from attaching a profiler.
+void disable_core_dumps() {
+  const rlimit limit{.rlim_cur = 1, .rlim_max = 1};
+  setrlimit(RLIMIT_CORE, &limit);
+  std::ofstream{"/proc/self/coredump_filter"} << 0;
 }
 
 // Returns an error message, or rewrites `text` without leading zeros. CLI11 alone reads 010 as octal, wraps -1 and
@@ -71,6 +81,7 @@ int run_command(CLI::App& app, int argc, char** argv) {
     return static_cast<int>(ExitCode::failure);
   }
   raise_open_file_limit();
+  disable_core_dumps();
   std::signal(SIGPIPE, SIG_IGN);
   add_value_checks(app);
   try {

@@ -4,6 +4,7 @@ import os
 import resource
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -36,3 +37,13 @@ def test_sighup_while_the_configuration_is_read_does_not_end_the_node(tmp_path):
             process.send_signal(signal.SIGHUP)
             writer.write("unknown_setting = 1\n")
         assert process.wait(TIMEOUT_S) == ExitCode.CONFIGURATION_ERROR
+
+
+def test_a_core_dump_cannot_hold_the_private_key(tmp_path):
+    config_file = tmp_path / "node.toml"
+    os.mkfifo(config_file)
+    command = [FURROW_BINARY, "node", "--config", config_file]
+    with subprocess.Popen(command, stderr=subprocess.DEVNULL) as process, config_file.open("w"):
+        assert int(Path(f"/proc/{process.pid}/coredump_filter").read_text(), 16) == 0
+        expected_limit = 0 if resource.getrlimit(resource.RLIMIT_CORE)[1] == 0 else 1
+        assert resource.prlimit(process.pid, resource.RLIMIT_CORE) == (expected_limit, expected_limit)

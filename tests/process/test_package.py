@@ -1,6 +1,9 @@
 """The Debian package, extracted outside the checkout."""
 
 import re
+import shlex
+import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -64,3 +67,22 @@ def test_unit_is_valid_and_confined(root_directory: Path, tmp_path: Path) -> Non
     assert "furrow.service" not in result.stdout + result.stderr
     threshold = f"--threshold={MAX_EXPOSURE_SCORE}"
     run_command("systemd-analyze", "security", "--offline=true", threshold, unit_file, directory=tmp_path)
+
+
+def read_unit_command(root_directory: Path, name: str) -> list[str]:
+    unit = (root_directory / "lib/systemd/system/furrow.service").read_text()
+    return shlex.split(re.findall(rf"^{name}=(.*)", unit, re.MULTILINE)[0].replace("$$", "$"))
+
+
+def test_reload_needs_only_the_shell(root_directory: Path) -> None:
+    command = read_unit_command(root_directory, "ExecReload")
+    assert command[0] == "/bin/sh"
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process:
+        subprocess.run(command, env={"MAINPID": str(process.pid), "PATH": "/nonexistent"}, check=True)
+    assert process.returncode == -signal.SIGHUP
+
+
+def test_start_waits_a_bounded_time_for_the_clock(root_directory: Path) -> None:
+    launcher, _, program = read_unit_command(root_directory, "ExecStartPre")
+    assert (launcher, Path(program).name) == ("-+/usr/bin/timeout", "systemd-time-wait-sync")
+    assert Path(program).exists()
