@@ -81,7 +81,10 @@ export class Sender {
   submitVersions(versions: Version[]): void {
     this.pool.target?.submitVersions(versions);
     const nowMs = Date.now();
-    for (const { submission } of versions) submission.sendTimeMs = nowMs;
+    for (const version of versions) {
+      version.submission.sendTimeMs = nowMs;
+      version.firstSendTimeMs ??= nowMs;
+    }
   }
 
   /** Sends the target what it lacks. A version that two other endpoints hold gets no further copy. */
@@ -194,11 +197,14 @@ export class Sender {
     }
   }
 
-  private recordResult(connection: RequestConnection, { submission, holderUrls }: Version): void {
+  private recordResult(connection: RequestConnection, { submission, holderUrls, firstSendTimeMs }: Version): void {
     const isBetterTarget = this.timeoutCount > 0 && connection !== this.pool.target && holderUrls.has(connection.url);
     this.moveCount = this.timeoutCount = this.broadcastCount = 0;
     this.lastResultTimeMs = Date.now();
-    this.latencyMs += LATENCY_SAMPLE_WEIGHT * (Date.now() - submission.sendTimeMs - this.latencyMs);
+    // A sample from the latest resend would stay below the timeout. The cap limits the effect of an outage.
+    const sampleMs = Date.now() - (firstSendTimeMs ?? submission.sendTimeMs);
+    const { failoverTimeoutMs } = this.endpoints.settings;
+    this.latencyMs += LATENCY_SAMPLE_WEIGHT * (Math.min(sampleMs, failoverTimeoutMs) - this.latencyMs);
     if (!isBetterTarget) return;
     this.pool.target = connection;
     this.searchTimeMs = undefined;
@@ -214,6 +220,7 @@ export class Sender {
     for (const version of versions) {
       const { submission, holderUrls } = version;
       if (!holderUrls.delete(url) || version !== submission.current) continue;
+      if (holderUrls.size === 0) version.firstSendTimeMs = undefined;
       if (holderUrls.size > 0 && url !== this.pool.target?.url) continue;
       const needsSubstitute = submission.abandonReason !== undefined && !submission.isCancelOrNoOp(version);
       const backoffMs = MIN_RETRY_DELAY_MS * 2 ** (++submission.declineCount - maxImmediateCount);

@@ -11,6 +11,8 @@ export interface Version extends EncodedRequest {
   after: number;
   expiryMs: number;
   isRefused: boolean;
+  /** When the earliest copy that can give the result was sent. */
+  firstSendTimeMs?: number | undefined;
   /** The endpoints that are still expected to get it committed. */
   holderUrls: Set<string>;
   /** The endpoints that report it as expired. */
