@@ -13,6 +13,7 @@ void add_query_options(CLI::App& command, QueryOptions& options) {
 
 void fail_query(const client::QueryError& error) {
   using enum client::QueryError::Kind;
+  if (error.kind == unsupported_rules) fail_command(ExitCode::unsupported_rules, {error.message});
   if (error.kind == false_answer) fail_command(ExitCode::verification_failure, {error.message});
   fail_command(error.kind == unconfirmed ? ExitCode::unconfirmed_answer : ExitCode::resource_unavailable,
                {error.message});

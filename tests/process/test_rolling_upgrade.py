@@ -71,6 +71,7 @@ def test_next_rules_version_is_rolled_out_rolled_back_and_activated_under_load(s
     assert f"rules_version: {next_version}" in localnet.run_client("governance", "epochs").stdout
 
     message = f"the chain has activated rules version {next_version}"
+    assert message in localnet.run_client("markets", expected_exit_code=ExitCode.UNSUPPORTED_RULES).stderr
     wait_until(lambda: not run.follower.is_running(), "the outdated follower stops")
     assert message in run.follower.log_file.read_text()
     install_program(run, run.follower, NEXT_BINARY)

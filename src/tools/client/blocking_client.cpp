@@ -19,6 +19,8 @@ EncodedRequest sign_with_nonce(const Chain& chain, const crypto::Signer& signer,
   return sign_request(chain.get_id(), {signer.get_public_key(), owner, nonce, expiry_ms, std::move(actions)}, signer);
 }
 
+}  // namespace
+
 std::string describe_outcome(const RequestId& id, const Outcome& outcome) {
   using boost::describe::enum_to_string;
   if (outcome.status == FinalStatus::refused) {
@@ -32,17 +34,20 @@ std::string describe_outcome(const RequestId& id, const Outcome& outcome) {
   }
   if (outcome.status == FinalStatus::skipped) return "was skipped without executing";
   if (outcome.status != FinalStatus::expired) {
-    const bool is_unexpired = get_expiry_ms(id) > read_unix_time_ms();
-    return fmt::format("has the status {}: it may have executed{}", enum_to_string(outcome.status, ""),
-                       is_unexpired ? fmt::format(", or execute until Unix time {} ms", get_expiry_ms(id)) : "");
+    std::string text = fmt::format("has the status {}: it may have executed", enum_to_string(outcome.status, ""));
+    const UnixTimeMs expiry_ms = std::max(get_expiry_ms(id), get_last_effect_time_ms(outcome.sent_versions));
+    if (expiry_ms > read_unix_time_ms()) text += fmt::format(", or execute until Unix time {} ms", expiry_ms);
+    for (const RequestVersion& version : outcome.sent_versions) {
+      if (version.kind != VersionKind::no_op && version.request.id != id)
+        text += fmt::format(", or as request {}", version.request.id);
+    }
+    return text;
   }
   constexpr UnixTimeMs kMinReportedSkewMs = 2'000;
   return get_expiry_ms(id) > read_unix_time_ms() + kMinReportedSkewMs
              ? "expired without executing, because this machine's clock is behind the chain's"
              : "expired without executing";
 }
-
-}  // namespace
 
 std::uint64_t draw_nonce() {
   thread_local std::random_device device;

@@ -34,6 +34,9 @@ class SessionSigner {
 // Decodes the events of a receipt's actions, up to the first malformed one. It leaves out `session_advanced`.
 [[nodiscard]] std::vector<exchange::Event> decode_events(ByteView encoded_events);
 
+// Describes an outcome other than `committed`. An unknown one names the later versions of the request `id`.
+[[nodiscard]] std::string describe_outcome(const RequestId& id, const Outcome& outcome);
+
 struct RequestSequence {
   std::size_t request_count = 0;
   // The most requests that await their outcome at once.

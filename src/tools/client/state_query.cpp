@@ -126,6 +126,10 @@ class ProofQuery {
                                                  endpoint.get_url())};
     }
     Result<Download> download = verify_first_part(endpoint, **document, stop_token);
+    // The epoch proofs decide, because this program may be unable to decode the answer.
+    const RulesVersion version = finality_verifier_.get_epochs()->get_latest_chain().get_epoch().rules_version;
+    if (const auto support = check_rules_support(version, get_max_rules_version()); !support)
+      return QueryError{unsupported_rules, support.error().message};
     if (download) {
       auto answer = finish_download(*download, stop_token);
       if (!answer) return answer.error();

@@ -10,7 +10,7 @@ namespace furrow::client {
 
 struct QueryError {
   // In ascending order of precedence, if the endpoints failed in several ways.
-  enum class Kind : std::uint8_t { unavailable, unconfirmed, false_answer };
+  enum class Kind : std::uint8_t { unavailable, unconfirmed, false_answer, unsupported_rules };
 
   Kind kind{};
   std::string message;
