@@ -2,26 +2,16 @@
 
 import signal
 
-import pytest
-
 from follower_node import create_follower_key, start_follower
 from governance import Operators
 from localnet import reserve_address, wait_until
 
 
-class MissedEpochError(Exception):
-    pass
-
-
 def expect_epoch(node, number):
-    wait_until(lambda: node.try_fetch_json("/v1/status"), "the node has started")
-    try:
-        wait_until(lambda: (node.try_fetch_json("/v1/epochs") or {}).get("epoch") == number, "it follows", 5)
-    except AssertionError as error:
-        raise MissedEpochError from error
+    wait_until(lambda: (node.try_fetch_json("/v1/epochs") or {}).get("epoch") == number, f"it is in epoch {number}")
+    node.wait_until_ready()
 
 
-@pytest.mark.xfail(strict=True, raises=MissedEpochError, reason="a follower dials only upstreams whose keys it knows")
 def test_a_follower_learns_the_new_key_of_its_upstream(start_localnet, tmp_path):
     localnet = start_localnet(*create_follower_key(tmp_path / "follower"))
     operators, upstream = Operators(localnet), localnet.validators[0]
@@ -37,7 +27,6 @@ def test_a_follower_learns_the_new_key_of_its_upstream(start_localnet, tmp_path)
         expect_epoch(follower, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=MissedEpochError, reason="nobody dials the validator with the highest index")
 def test_the_last_validator_learns_the_new_addresses_of_its_peers(localnet):
     *moved_validators, absent = localnet.validators
     absent.kill_process(signal.SIGTERM)

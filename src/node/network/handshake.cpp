@@ -38,6 +38,7 @@ void Handshake::start_tls(TlsRole role) {
   if (error) return fail({error.message()});
   role_ = role;
   tls_ = std::make_unique<TlsSession>(tls_context_, role, socket_.native_handle());
+  if (allows_unknown_key_) tls_->allow_unknown_key();
   set_timeout(tls_timeout_);
   run_steps();
 }
@@ -54,7 +55,7 @@ void Handshake::run_steps() {
   if (!on_finished_) return;
   TlsStatus status = TlsStatus::done;
   while (step_ != Step::check_hello && (status = run_step()) == TlsStatus::done) {
-    if (step_ == Step::tls && expected_key_ && tls_->get_peer_key() != *expected_key_) {
+    if (step_ == Step::tls && expected_key_ && tls_->get_peer_key() != *expected_key_ && !tls_->is_peer_key_unknown()) {
       return fail({.reason = fmt::format("its key is {}; expected {}", tls_->get_peer_key(), *expected_key_),
                    .is_rejection = true});
     }

@@ -38,6 +38,8 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   // link that replaces the open one.
   void start_dialing(const asio::ip::tcp::endpoint& endpoint, const PublicKey& expected_key, const SocketTuner& tuner,
                      Duration connect_timeout, std::function<void()> on_connected);
+  // Before start_dialing(): also accepts a key that no trusted peer has.
+  void allow_unknown_key() { allows_unknown_key_ = true; }
   // For a connected socket.
   void start_tls(TlsRole role);
   void fail(HandshakeFailure failure);
@@ -59,6 +61,7 @@ class Handshake : public std::enable_shared_from_this<Handshake> {
   Hello hello_;
   Callback on_finished_;
   std::optional<PublicKey> expected_key_;  // Only a dialer has one.
+  bool allows_unknown_key_ = false;
   TlsRole role_ = TlsRole::client;
   std::unique_ptr<TlsSession> tls_;
   Step step_ = Step::tls;

@@ -71,6 +71,11 @@ TlsSession::TlsSession(const TlsContext& context, TlsRole role, int socket, std:
   (role == TlsRole::client ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
 }
 
+// verify_certificate() still runs and records its result, and the peer still proves that it holds the private key.
+void TlsSession::allow_unknown_key() { SSL_set_verify(ssl_.get(), SSL_VERIFY_NONE, nullptr); }
+
+bool TlsSession::is_peer_key_unknown() const { return SSL_get_verify_result(ssl_.get()) == X509_V_ERR_CERT_REJECTED; }
+
 TlsStatus TlsSession::continue_handshake() { return classify_result(SSL_do_handshake(ssl_.get())); }
 
 TlsStatus TlsSession::write_record(ByteView plaintext) {
@@ -93,7 +98,7 @@ TlsStatus TlsSession::classify_result(int result) {
       return TlsStatus::want_write;
     case SSL_ERROR_SSL:
       rejection_reason_ = "TLS: " + take_openssl_error();
-      if (SSL_get_verify_result(ssl_.get()) == X509_V_ERR_CERT_REJECTED) {
+      if (is_peer_key_unknown()) {
         rejection_reason_ =
             "its key is neither a validator's in this node's epoch nor in network.follower_keys; if this node has "
             "missed changes of keys, set epochs_file";

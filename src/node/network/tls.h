@@ -45,6 +45,8 @@ class TlsSession {
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
 
+  // Lets a client's handshake succeed with a key that is not trusted.
+  void allow_unknown_key();
   [[nodiscard]] TlsStatus continue_handshake();
   [[nodiscard]] TlsStatus write_record(ByteView plaintext);
   // Reads no further than the end of the next record.
@@ -53,6 +55,7 @@ class TlsSession {
   [[nodiscard]] const std::string& get_rejection_reason() const { return rejection_reason_; }
   // Available after the handshake.
   [[nodiscard]] PublicKey get_peer_key() const;
+  [[nodiscard]] bool is_peer_key_unknown() const;
 
   void detach_socket();
   // Appends records to `ciphertext`.

@@ -125,6 +125,21 @@ TEST(LinkTest, GivesAListedFollowerAnIndexAboveTheValidators) {
   EXPECT_TRUE(follower.wait_for_messages(0, Lane::control, 1));
 }
 
+TEST(LinkTest, AFollowerTakesOnlyEpochReportsFromAnUpstreamWithAnUnknownKey) {
+  TestNode upstream{{.key_index = 8, .network = {.follower_keys = {make_public_key(9)}}}};
+  const TestNode follower{{.self = 4, .key_index = 9, .network = {.validator_addresses = {upstream.get_address()}}}};
+  const PeerMessage report{SyncPeerMessage{EpochReport{}}};
+  // The messages share a lane, so each report arrives after a query.
+  ASSERT_TRUE(wait_until([&] {
+    upstream.send_message(4, SyncPeerMessage{EpochQuery{}});
+    upstream.send_message(4, report);
+    return follower.get_messages(0, select_lane(report)).size() >= 2;
+  }));
+  for (const PeerMessage& message : follower.get_messages(0, select_lane(report)))
+    EXPECT_TRUE(std::holds_alternative<EpochReport>(std::get<SyncPeerMessage>(message)));
+  EXPECT_EQ(follower.count_link_changes(0), 0U);
+}
+
 TEST(LinkTest, NamesAnAddressThatIsInUse) {
   const TestNode node{{}};
   try {

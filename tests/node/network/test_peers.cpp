@@ -92,7 +92,9 @@ std::int64_t TestNode::get_counter(std::string_view name, std::string_view label
 
 void TestNode::handle_peer_message(PeerIndex peer, PeerMessage message, ReceiveLease lease) {
   const std::lock_guard lock{mutex_};
-  EXPECT_EQ(peers_.at(peer).link_change_count % 2, 1U) << "a message arrived while the link was down";
+  if (std::get_if<EpochReport>(std::get_if<SyncPeerMessage>(&message)) == nullptr) {
+    EXPECT_EQ(peers_.at(peer).link_change_count % 2, 1U) << "a message arrived while the link was down";
+  }
   peers_.at(peer).messages[select_lane(message)].push_back(std::move(message));
   last_sender_ = peer;
   if (held_peer_ == peer) leases_.push_back(std::move(lease));
