@@ -41,7 +41,7 @@ def project_directory(tmp_path_factory):
 
 
 def test_unit_tests_pass():
-    run_command("npm", "test", directory=PACKAGE_DIRECTORY)
+    run_command("npm", "test", "--ignore-scripts", directory=PACKAGE_DIRECTORY)  # The fixture has built the package.
 
 
 def test_lock_file_names_no_registry():
