@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
+#include <deque>
 #include <set>
 
 #include "component_support/component_driver.h"
@@ -106,6 +108,29 @@ class ForwarderTest : public testing::Test {
   std::uint8_t request_count = 0;
   std::size_t delivered_count = 0;
 };
+
+// A known issue: the forwarder has no window for its link, so it takes its own backlog for the upstream's silence.
+TEST_F(ForwarderTest, BacklogOnASlowUplinkCausesNoFailover) {
+  std::deque<ForwardedRequests> link_queue;
+  std::size_t failover_message_count = 0;
+  // The link carries one forwarding in 100 ms, half of the offered rate, and the upstream answers each at once.
+  for (int step = 1; step <= 160; ++step) {
+    submit_requests({{++request_count}}, 50ms);
+    for (auto& sent : driver.take_peer_messages<MempoolPeerMessage, ForwardedRequests>()) {
+      if (sent.peers.at(0) == 2) {
+        link_queue.push_back(std::move(sent.message));
+      } else {
+        ++failover_message_count;
+      }
+    }
+    if (step % 2 != 0 || link_queue.empty()) continue;
+    receive_message(2,
+                    ForwardingResult{link_queue.front().forwarding_id, Refusals(link_queue.front().requests.size())});
+    link_queue.pop_front();
+  }
+  EXPECT_LE(failover_message_count, request_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failover_message_count, 0U), "failover_message_count");
+}
 
 TEST_F(ForwarderTest, PassesAdmissionAndResultsOnToItsOwnFollower) {
   constexpr PeerIndex kFollower = 5;
