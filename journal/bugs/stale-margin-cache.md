@@ -22,14 +22,16 @@ A chain may already have certified such a block. Its result depends on when each
 | An operator names the height, and that block gets a tolerance | Every later replay and `inspect verify` needs the setting, and one block can hold both passed and failed checks |
 | Guess, and let the certified header decide | Chosen |
 
-When a header of version 3 to 5 differs from the certified one, the executor runs the block again and counts the failed checks of initial margin whose deficit is within one second's increase of the account's stale margins. It then tries each subset of the first 12 as passed (`MarginErrorGuess`), at most 4,096 executions. A guess is never used without a certificate that covers the whole state hash, so it gives a trader or a validator nothing. Without a match the node exits with 6, as before.
+When a header of version 3 to 5 differs from the certified one, the executor runs the block again and counts the failed checks of initial margin whose deficit is within one second's increase of the account's stale margins. A failed check corrected the cache, so a prefix of each account's checks passed. `MarginErrorGuess` tries none, all, and then other prefixes for one account, two and so on, in at most 4,096 executions. The first attempt tried each subset of the first 12 checks, and `thirteen_withdrawals_defeat_margin_guess` defeated it with one request. A guess is never used without a certificate that covers the whole state hash, so it gives a trader or a validator nothing. Without a match the node exits with 6, as before.
 
 The same estimate also left `Portfolios` as `funded_action_count`, so a restored validator counted a large maker as 6 actions. The executor now uses the exact equity. The gateway keeps its lower bound, because an exact value would visit every position for each request, but computes the equity when the bound is below half of the collateral.
 
 ## Tests
 
-`DerivedStateTest.WithdrawalAboveTheWithdrawableAmountIsRejectedWhileStaleMarginsRise`, `CachesHoldWhileCheapMarketsBecomeStaleAndRecover`, `FundedActionsSurviveARestore`, and the planted bug `valuation_cached_in_a_long_epoch`. `tests/process/test_stopped_chain.py` resumes a network that the binary of 0.5.0 stopped, with two passed checks and a failed one in one block.
+`DerivedStateTest.WithdrawalAboveTheWithdrawableAmountIsRejectedWhileStaleMarginsRise`, `CachesHoldWhileCheapMarketsBecomeStaleAndRecover`, `FundedActionsSurviveARestore`, `MarginErrorGuessTest`, and the planted bug `valuation_cached_in_a_long_epoch`. `tests/process/test_stopped_chain.py` resumes a network that the binary of 0.5.0 stopped, with two passed checks and a failed one in one block.
 
 ## Cost
 
-One more read of the drift for each fill. A true divergence in a block of version 3 to 5 is reported after at least one more execution. A block with more than 12 such checks can still need a later snapshot.
+One more read of the drift for each fill. A true divergence in a block of version 3 to 5 is reported after at least one more execution. A block in which many accounts each passed only some of their checks can exceed the limit. Reading the stored results would decide it in linear time, but the executor has only their root.
+
+While neither release has a quorum, the error splits the votes and halts the chain until a quorum is upgraded (`mixed_releases_halt_on_margin_error`). A restart of some 0.5.0 validators splits them in the same way. Following the old header of f + 1 voters would keep the chain live by making the wrong payment, and was not built.

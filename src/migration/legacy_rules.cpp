@@ -142,7 +142,7 @@ class Version4Rules final : public FrozenRules {
     frozen::rules::import_records(state_->exchange, imported_state->exchange, runner);
   }
 
-  void replay_margin_errors(const std::function<bool()>& accept_margin_error) override {
+  void replay_margin_errors(const std::function<bool(std::uint32_t)>& accept_margin_error) override {
     state_->exchange.get_state().portfolios.replay_margin_errors(accept_margin_error);
   }
   [[nodiscard]] ExportedState export_state() const override {

@@ -24,7 +24,7 @@ class LegacyRules {
   virtual void execute_block(const FullBlock& full_block, std::vector<std::uint32_t>& invalid_signature_indexes,
                              const ReceiptConsumer& add_receipt) = 0;
   // For the next block; see exchange::Portfolios::replay_margin_errors(). Versions 1 and 2 have no such error.
-  virtual void replay_margin_errors(const std::function<bool()>& /*accept_margin_error*/) {}
+  virtual void replay_margin_errors(const std::function<bool(std::uint32_t)>& /*accept_margin_error*/) {}
   // Describes the store's newest layer.
   [[nodiscard]] virtual ExportedState export_state() const = 0;
 

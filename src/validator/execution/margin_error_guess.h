@@ -1,7 +1,8 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
+#include <deque>
+#include <map>
 
 #include "protocol/genesis.h"
 
@@ -10,31 +11,37 @@ namespace furrow::execution {
 // Releases 0.3.0 to 0.5.0 could pass a check of initial margin that should have failed, depending on a cache that no
 // snapshot holds. If a quorum has certified such a block, the executor tries these guesses of which checks passed, and
 // the certified header identifies the right one. See journal/bugs/stale-margin-cache.md.
+//
+// A failed check corrected the cache, so a prefix of each account's checks passed. The first two guesses are that none
+// passed and that all did. Later ones differ from those for one account, then for two, and so on.
 class MarginErrorGuess {
  public:
+  static constexpr std::size_t kMaxGuessCount = 4'096;
+
   [[nodiscard]] static bool applies_to(RulesVersion version) { return version >= 3 && version <= 5; }
 
   // Call it before each execution of the block.
-  void rewind() { next_index_ = 0; }
-  // Returns whether the next check that the error could have affected passes.
-  [[nodiscard]] bool accept_next_check() {
-    if (next_index_ == kMaxCheckCount) return false;
-    check_count_ = std::max(check_count_, next_index_ + 1);
-    return ((accepted_checks_ >> next_index_++) & 1U) != 0;
+  void rewind() {
+    check_counts_.clear();
+    has_accepted_check_ = false;
   }
-  // Selects the next subset of the checks. Returns false after the last one, and then starts over with none.
-  [[nodiscard]] bool advance() {
-    accepted_checks_ = (accepted_checks_ + 1) % (1U << check_count_);
-    return has_accepted_check();
-  }
-  [[nodiscard]] bool has_accepted_check() const { return accepted_checks_ != 0; }
-
-  static constexpr unsigned kMaxCheckCount = 12;
+  // Returns whether the next check that the error could have affected passes. `portfolio` identifies its account.
+  [[nodiscard]] bool accept_next_check(std::uint32_t portfolio);
+  // Selects the next guess. Returns false after the last one, and then starts over.
+  [[nodiscard]] bool advance();
+  [[nodiscard]] bool has_accepted_check() const { return has_accepted_check_; }
 
  private:
-  std::uint32_t accepted_checks_ = 0;  // One bit for each.
-  unsigned check_count_ = 0;           // The most of any execution.
-  unsigned next_index_ = 0;
+  using Counts = std::map<std::uint32_t, std::uint32_t>;  // By portfolio.
+  struct Guess {
+    bool accepts_by_default = false;
+    Counts accepted_counts;  // The exceptions.
+  };
+
+  Guess guess_;
+  std::deque<Guess> later_guesses_;
+  Counts check_counts_;  // In this execution.
+  bool has_accepted_check_ = false;
 };
 
 }  // namespace furrow::execution
