@@ -123,6 +123,7 @@ test("another instance dates open orders, and cancels only in the given market",
   const { timestamp } = await exchange.createLimitBuyOrder(symbol, 1, 990, { clientOrderId: 7 });
   const stop = await exchange.createTriggerOrder(symbol, "market", "buy", 1, undefined, 1100);
   const other = openExchange(context, { privateKey: exchange.privateKey });
+  await other.fetchOpenOrders();
   for (const instance of [exchange, other]) {
     for (const id of ["7", stop.id]) await assert.rejects(instance.cancelOrder(id, otherSymbol), ccxt.InvalidOrder);
   }
@@ -135,6 +136,7 @@ test("another instance dates open orders, and cancels only in the given market",
   await exchange.editOrder("7", symbol, "limit", "buy", 1, 991);
   assertMembers(await other.cancelOrder("7", symbol), { status: "canceled", price: 991 });
   await other.createLimitBuyOrder(otherSymbol, 1, 990, { clientOrderId: 7 });
+  await exchange.fetchOpenOrders();
   await assert.rejects(exchange.cancelOrder("7", symbol), ccxt.InvalidOrder);
   context.mock.method(globalThis, "fetch", () => Promise.reject(new Error("a known order's cancel needs no query")));
   assertMembers(await other.cancelOrder("7", otherSymbol), { status: "canceled" });
