@@ -56,6 +56,7 @@ def test_lock_file_names_no_registry():
         ("epochs", "localnet"),
         ("subaccounts", "localnet"),
         ("ccxt-conventions", "localnet"),
+        ("ccxt-cancels", "localnet"),
         *(
             (name, "shared_localnet")
             for name in ("trading", "market-data", "ccxt", "triggers", "false-endpoint", "cancels")

@@ -1,4 +1,4 @@
-/** Opens a client for the present configuration of a ccxt instance, and runs each call on one. */
+/** Opens one client for each set of credentials of a ccxt instance, and runs each call with the present settings. */
 
 import * as ccxt from "ccxt";
 import { Key } from "../chain/key.js";
@@ -7,9 +7,10 @@ import { hexToBytes } from "../encoding/bytes.js";
 import type { Action } from "../encoding/records.js";
 import type { Market } from "../market.js";
 import { checkResult } from "../market-orders.js";
+import { normalizeEndpoints } from "../network/endpoints.js";
 import { fetchGenesis } from "../queries/genesis.js";
 import type { Result } from "../requests/outcomes.js";
-import type { Settings } from "../settings.js";
+import { resolveSettings, type Settings } from "../settings.js";
 import type { Account } from "../state/results.js";
 import { isAbsent, parseMilliseconds, rejectParameters } from "./arguments.js";
 import { Converter } from "./converter.js";
@@ -38,14 +39,43 @@ interface Configuration extends Options {
   timeoutMs: number;
 }
 
+function selectSettings({ settings, timeoutMs }: Configuration): Partial<Settings> {
+  return { ...settings, queryTimeoutMs: settings?.queryTimeoutMs ?? timeoutMs };
+}
+
+function normalizeHex(text: string | undefined): string {
+  return (text ?? "").replace(/^0x/i, "").toLowerCase();
+}
+
 export class Context {
   readonly orders = new OrderCache();
+  /** Until this time the client can still be sending a cancel whose call has failed. */
+  cancelDeadlineMs = 0;
+  converter: Converter;
+  timeoutMs: number;
+  private fingerprint: string;
 
   constructor(
+    private readonly exchange: ccxt.Exchange,
     readonly client: Client,
-    readonly converter: Converter,
-    private readonly timeoutMs: number,
-  ) {}
+    configuration: Configuration,
+  ) {
+    this.converter = new Converter(exchange, client, configuration.collateralCode);
+    this.timeoutMs = configuration.timeoutMs;
+    this.fingerprint = JSON.stringify(configuration);
+  }
+
+  /** It keeps the client, because the requests of another session could pass this one's undecided cancels. */
+  applyConfiguration(configuration: Configuration): void {
+    const [fingerprint, { endpoints }] = [JSON.stringify(configuration), this.client];
+    if (fingerprint === this.fingerprint) return;
+    const urls = normalizeEndpoints(configuration.endpoints);
+    Object.assign(endpoints.settings, resolveSettings(endpoints.verifier.genesis, selectSettings(configuration)));
+    endpoints.urls = urls;
+    this.converter = new Converter(this.exchange, this.client, configuration.collateralCode);
+    this.timeoutMs = configuration.timeoutMs;
+    this.fingerprint = fingerprint;
+  }
 
   /** Throws for a rejection. After a RequestTimeout the client still sends the request, until its own deadline. */
   async executeAction(action: Action): Promise<Result> {
@@ -55,7 +85,11 @@ export class Context {
       timer = setTimeout(() => reject(new ccxt.RequestTimeout(message)), this.timeoutMs);
     });
     try {
-      return checkResult(await Promise.race([this.client.executeActions(action), timeout]));
+      const result = await Promise.race([this.client.executeActions(action), timeout]).catch((error: unknown) => {
+        this.cancelDeadlineMs = Date.now() + this.client.endpoints.verifier.genesis.maxRequestLifetimeMs;
+        throw error;
+      });
+      return checkResult(result);
     } finally {
       clearTimeout(timer);
     }
@@ -78,20 +112,21 @@ export class Context {
 }
 
 interface Connection {
-  /** The configuration, as JSON. */
-  fingerprint: string;
+  /** The chain id and the credentials. */
+  identity: string;
   context: Promise<Context>;
   callCount: number;
+  cancelDeadlineMs: number;
 }
 
 export class ConnectedExchange extends ccxt.Exchange {
   private currentConnection: Connection | undefined;
-  /** It includes those of earlier configurations, until their calls have ended. */
-  private readonly connections = new Set<Connection>();
+  /** By identity. It includes those of earlier credentials, until their calls and cancels have ended. */
+  private readonly connections = new Map<string, Connection>();
 
   override async close(cleanInstanceCache?: boolean): Promise<void> {
     this.currentConnection = undefined;
-    await Promise.all([...this.connections].map((connection) => this.closeConnection(connection)));
+    await Promise.all([...this.connections.values()].map((connection) => this.closeConnection(connection)));
     await super.close(cleanInstanceCache);
   }
 
@@ -126,41 +161,49 @@ export class ConnectedExchange extends ccxt.Exchange {
   }
 
   private async runConnected<T>(runWithContext: (context: Context) => Promise<T>): Promise<T> {
-    const connection = this.selectConnection();
+    const configuration = this.readConfiguration();
+    const connection = this.selectConnection(configuration);
     connection.callCount++;
+    let context: Context | undefined;
     try {
-      const context = await connection.context.catch((error: unknown) => {
-        if (this.currentConnection === connection) this.currentConnection = undefined;
+      context = await connection.context.catch((error: unknown) => {
+        void this.closeConnection(connection);
         throw error;
       });
+      context.applyConfiguration(configuration);
       return await runWithContext(context);
     } catch (error) {
       throw translateError(error);
     } finally {
       connection.callCount--;
+      connection.cancelDeadlineMs = context?.cancelDeadlineMs ?? 0;
       this.closeUnusedConnections();
     }
   }
 
-  /** A program can assign credentials and settings at any time. */
-  private selectConnection(): Connection {
-    const configuration = this.readConfiguration();
-    const fingerprint = JSON.stringify(configuration);
-    if (this.currentConnection?.fingerprint !== fingerprint) {
-      this.currentConnection = { fingerprint, context: this.openContext(configuration), callCount: 0 };
-      this.connections.add(this.currentConnection);
-    }
+  /** A program can assign credentials at any time. */
+  private selectConnection(configuration: Configuration): Connection {
+    const { chainId, privateKey, walletAddress } = configuration;
+    const identity = [chainId, privateKey, walletAddress].map(normalizeHex).join();
+    this.currentConnection = this.connections.get(identity) ?? {
+      identity,
+      context: this.openContext(configuration),
+      callCount: 0,
+      cancelDeadlineMs: 0,
+    };
+    this.connections.set(identity, this.currentConnection);
     return this.currentConnection;
   }
 
   private closeUnusedConnections(): void {
-    for (const connection of this.connections) {
-      if (connection !== this.currentConnection && connection.callCount === 0) void this.closeConnection(connection);
+    for (const connection of this.connections.values()) {
+      const isIdle = connection.callCount === 0 && connection.cancelDeadlineMs < Date.now();
+      if (isIdle && connection !== this.currentConnection) void this.closeConnection(connection);
     }
   }
 
   private async closeConnection(connection: Connection): Promise<void> {
-    this.connections.delete(connection);
+    if (this.connections.get(connection.identity) === connection) this.connections.delete(connection.identity);
     (await connection.context.catch(() => undefined))?.client.close();
   }
 
@@ -178,14 +221,13 @@ export class ConnectedExchange extends ccxt.Exchange {
   }
 
   private async openContext(configuration: Configuration): Promise<Context> {
-    const { endpoints, chainId, collateralCode, settings, privateKey, walletAddress, timeoutMs } = configuration;
+    const { endpoints, chainId, privateKey, walletAddress, timeoutMs } = configuration;
     if (!chainId) throw new ccxt.ArgumentsRequired("furrow: options.chainId is required, to verify the nodes' answers");
-    const parseHex = (text: string) => hexToBytes(text.replace(/^0x/i, ""));
+    const parseHex = (text: string) => hexToBytes(normalizeHex(text));
     const key = privateKey ? await Key.importSeed(parseHex(privateKey)) : undefined;
     const owner = walletAddress ? parseHex(walletAddress) : undefined;
     const genesis = await fetchGenesis(endpoints, chainId, timeoutMs);
-    const queryTimeoutMs = settings?.queryTimeoutMs ?? timeoutMs;
-    const client = new Client({ ...settings, queryTimeoutMs, endpoints, genesis, key, owner });
-    return new Context(client, new Converter(this, client, collateralCode), timeoutMs);
+    const client = new Client({ ...selectSettings(configuration), endpoints, genesis, key, owner });
+    return new Context(this, client, configuration);
   }
 }

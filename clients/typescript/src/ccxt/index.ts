@@ -6,7 +6,7 @@ import { bytesToHex } from "../encoding/bytes.js";
 import type { Action, Fill, RejectReason, Side } from "../encoding/records.js";
 import type { Market } from "../market.js";
 import { ActionRejectedError } from "../market-orders.js";
-import { HistoryUnavailableError } from "../errors.js";
+import { HistoryUnavailableError, UnavailableError } from "../errors.js";
 import { CANDLE_INTERVALS, type OrderStatus } from "../queries/unverified.js";
 import type { Result } from "../requests/outcomes.js";
 import {
@@ -83,49 +83,34 @@ function isRejection(error: unknown, reason: RejectReason): boolean {
   return error instanceof ActionRejectedError && error.reason === reason;
 }
 
-async function cancelByClientOrderId(context: Context, clientOrderId: bigint, isTrigger: boolean): Promise<ccxt.Order> {
+/**
+ * `cancel_trigger_order` cancels either kind of order, so no second request has to follow a RequestTimeout. A plain
+ * order gets `cancel_order`, which a later `cancel_all` can pass while it lacks allowance.
+ */
+async function cancelByClientOrderId(context: Context, clientOrderId: bigint, isPlain: boolean): Promise<ccxt.Order> {
   try {
-    const type = isTrigger ? "cancel_trigger_order" : "cancel_order";
+    const type = isPlain ? "cancel_order" : "cancel_trigger_order";
     return convertResult(context, await context.executeAction({ type, clientOrderId }));
   } catch (error) {
-    if (!isTrigger && isRejection(error, "is_trigger_order"))
-      return cancelByClientOrderId(context, clientOrderId, true);
+    // The plain order has ended, and another program has reused its id.
+    if (isPlain && isRejection(error, "is_trigger_order")) return cancelByClientOrderId(context, clientOrderId, false);
     throw error;
   }
 }
 
 /**
- * No cancel action names a market. A query would delay the cancel, so it precedes only that of an order which this
- * instance has neither placed nor listed.
+ * No cancel action names a market, and a cancel must not depend on a query. So it looks up only an id that this
+ * instance has last seen in another market, and throws only for a proof that the order is still there.
  */
-async function cancelInMarket(
-  context: Context,
-  clientOrderId: bigint,
-  market: Market,
-  isTrigger: boolean,
-): Promise<ccxt.Order> {
-  const { marketsByRandomId, restingOrders } = context.orders;
-  if (marketsByRandomId.get(clientOrderId) === market.index)
-    return cancelByClientOrderId(context, clientOrderId, isTrigger);
-  const knownOrder = restingOrders.get(clientOrderId);
-  restingOrders.delete(clientOrderId);
-  let rejection: unknown;
-  if (knownOrder?.market === market.index) {
-    try {
-      const action = { type: "cancel_order_by_id", orderId: knownOrder.orderId } as const;
-      return convertResult(context, await context.executeAction(action));
-    } catch (error) {
-      if (!isRejection(error, "unknown_order")) throw error;
-      rejection = error; // The order has ended, or another program has replaced it.
-    }
-  }
-  const { orders, triggerOrders } = await fetchOpenOrders(context);
-  const order = [...orders, ...triggerOrders].find((other) => other.clientOrderId === clientOrderId);
-  if (!order && rejection instanceof Error) throw rejection;
-  if (order && order.market !== market.index)
+async function checkCancelMarket(context: Context, clientOrderId: bigint, market: Market): Promise<void> {
+  if ((context.orders.knownOrders.get(clientOrderId)?.market ?? market.index) === market.index) return;
+  const openOrders = await fetchOpenOrders(context).catch((error: unknown) => {
+    if (error instanceof UnavailableError) return null;
+    throw error;
+  });
+  const orders = openOrders ? [...openOrders.orders, ...openOrders.triggerOrders] : [];
+  if (orders.some((order) => order.clientOrderId === clientOrderId && order.market !== market.index))
     throw new ccxt.InvalidOrder(`furrow: the open order ${clientOrderId} is not in ${market.symbol}`);
-  // An order that is not open can still be in flight, and the cancel then follows it.
-  return cancelByClientOrderId(context, clientOrderId, isTrigger || (order !== undefined && "triggerId" in order));
 }
 
 /** Returns the status of a resting order, or throws the cause for which `editOrder` cannot change it. */
@@ -199,18 +184,19 @@ export class furrow extends ExchangeQueries {
     });
   }
 
-  /** A trigger order needs no `trigger`, which only saves a request. */
+  /** `trigger` is valid but never needed. */
   override cancelOrder(
     id: string,
     symbol?: ccxt.Str,
     params?: OrderIdParameters & TriggerParameters,
   ): Promise<ccxt.Order> {
     return this.runCall(async (context) => {
-      const { trigger = false, ...idParameters } = parseParameters(params);
+      const { trigger, ...idParameters } = parseParameters(params);
       checkBoolean("trigger", trigger);
       const [clientOrderId, market] = [selectOrderId(id, idParameters), await this.findMarket(context, symbol)];
-      if (market) return cancelInMarket(context, clientOrderId, market, trigger);
-      return cancelByClientOrderId(context, clientOrderId, trigger);
+      if (market) await checkCancelMarket(context, clientOrderId, market);
+      const isPlainOrder = !trigger && context.orders.knownOrders.get(clientOrderId)?.isTrigger === false;
+      return cancelByClientOrderId(context, clientOrderId, isPlainOrder);
     });
   }
 
@@ -334,9 +320,8 @@ export class furrow extends ExchangeQueries {
       { market, type, side, price, formatPrice, quantity },
       parameters,
     );
-    if (parameters.clientOrderId === undefined)
-      context.orders.marketsByRandomId.set(action.clientOrderId, market.index);
-    else context.orders.forgetOrder(action.clientOrderId);
+    const isTrigger = action.type === "place_trigger_order";
+    context.orders.knownOrders.set(action.clientOrderId, { market: market.index, isTrigger });
     const timeInForce = "timeInForce" in action ? action.timeInForce : undefined;
     const isReduceOnly = "isReduceOnly" in action && action.isReduceOnly;
     return { ...convertResult(context, await context.executeAction(action), { timeInForce, isReduceOnly }), type };

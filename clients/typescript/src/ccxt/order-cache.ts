@@ -14,24 +14,12 @@ class BoundedMap<Key, Value> extends Map<Key, Value> {
 }
 
 export class OrderCache {
-  /** The markets of the client order ids that this instance has drawn at random, which no other order has. */
-  readonly marketsByRandomId = new BoundedMap<bigint, number>();
-  /** By client order id. Another order can have taken that id since. */
-  readonly restingOrders = new BoundedMap<bigint, { market: number; orderId: bigint }>();
+  /** By client order id, the order that was last placed or listed. Another program can have reused the id since. */
+  readonly knownOrders = new BoundedMap<bigint, { market: number; isTrigger: boolean }>();
   /** By order id. Null if the nodes have pruned the placement. */
   readonly orderTimesMs = new BoundedMap<bigint, bigint | null>();
   /** By trigger id. No query returns the time of a trigger order's placement. */
   readonly triggerTimesMs = new BoundedMap<bigint, bigint>();
-
-  recordRestingOrder({ clientOrderId, market, orderId }: { clientOrderId: bigint; market: number; orderId: bigint }) {
-    if (!this.marketsByRandomId.has(clientOrderId)) this.restingOrders.set(clientOrderId, { market, orderId });
-  }
-
-  /** For an id that a new order is about to take. */
-  forgetOrder(clientOrderId: bigint): void {
-    this.marketsByRandomId.delete(clientOrderId);
-    this.restingOrders.delete(clientOrderId);
-  }
 
   recordResult({ events, timeMs }: Result): void {
     for (const event of events) {
@@ -39,7 +27,6 @@ export class OrderCache {
       if (event.type !== "order_placed" && event.type !== "order_replaced") continue;
       if (event.type === "order_placed" || event.orderId !== event.oldOrderId)
         this.orderTimesMs.set(event.orderId, timeMs);
-      if (event.restingQuantity > 0n) this.recordRestingOrder(event);
     }
   }
 }

@@ -29,7 +29,8 @@ export async function fetchOpenOrders(context: Context): Promise<OpenOrders> {
   const account = await context.fetchOwnAccount();
   const { orders } = await context.client.fetchOpenOrders();
   orders.sort((first, second) => Number(first.orderId - second.orderId));
-  for (const order of orders) context.orders.recordRestingOrder(order);
+  for (const order of [...account.triggerOrders, ...orders])
+    context.orders.knownOrders.set(order.clientOrderId, { market: order.market, isTrigger: "triggerId" in order });
   const restingIds = new Set(orders.map(({ clientOrderId }) => clientOrderId));
   const triggerOrders = account.triggerOrders
     .filter(({ clientOrderId }) => !restingIds.has(clientOrderId))

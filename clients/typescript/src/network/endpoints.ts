@@ -77,7 +77,8 @@ export class Endpoints {
 
   recordFailure(url: string, error: unknown): void {
     this.failures.set(url, { cause: describeError(error), timeMs: performance.now() });
-    this.urls = [...this.urls.filter((other) => other !== url), url];
+    // The ccxt class can replace `urls` during an attempt.
+    if (this.urls.includes(url)) this.urls = [...this.urls.filter((other) => other !== url), url];
   }
 
   /** Names the latest failures. */
@@ -124,7 +125,7 @@ export class Endpoints {
         running.delete(url);
         // A recent failure can be that of another query, which is still being retried.
         if (performance.now() - (this.failures.get(url)?.timeMs ?? 0) > failoverTimeoutMs) this.failures.delete(url);
-        if (this.urls[0] !== url) this.urls = [url, ...this.urls.filter((other) => other !== url)];
+        if (this.urls.indexOf(url) > 0) this.urls = [url, ...this.urls.filter((other) => other !== url)];
         resolveResult(result);
         scope.abort(null);
       } catch (error) {
@@ -137,7 +138,7 @@ export class Endpoints {
         failedUrls.add(url);
         if (error instanceof RefusalError && error.code === "history_unavailable") urlsWithoutHistory.add(url);
         const isGapConfirmed = urlsWithoutHistory.size >= Math.min(this.confirmationCount, this.urls.length);
-        if (isGapConfirmed && failedUrls.size === this.urls.length)
+        if (isGapConfirmed && this.urls.every((other) => failedUrls.has(other)))
           scope.abort(new HistoryUnavailableError(`no endpoint has served this history; ${this.describeFailures()}`));
         else startAttempts();
       }

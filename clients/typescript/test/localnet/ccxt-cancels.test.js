@@ -1,0 +1,60 @@
+/** A cancel of the ccxt class depends on no query, cache or setting, also after its call has timed out. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import ccxt from "ccxt";
+import { assertMembers, openExchange, openFundedExchange, options } from "./ccxt-support.js";
+import { endpoints, startProxy } from "./support.js";
+
+const [SYMBOL, OTHER_SYMBOL] = ["M0/USD:USD", "M1/USD:USD"];
+
+/** Returns an instance with the resting order "7", whose submissions are lost until `restoreSubmissions`. */
+async function openInterruptedExchange(context) {
+  let isLosingSubmissions = false;
+  const acceptFrame = (frame) => !(isLosingSubmissions && frame.type.startsWith("submit"));
+  const url = await startProxy(context, (frame) => frame, acceptFrame);
+  const { privateKey } = await openFundedExchange(context);
+  const settings = { ...options.settings, queryTimeoutMs: 30_000 };
+  const exchange = openExchange(context, { privateKey, options: { ...options, settings, endpoints: [url] } });
+  await exchange.createLimitBuyOrder(SYMBOL, 1, 900, { clientOrderId: 7 });
+  await exchange.createTriggerOrder(SYMBOL, "market", "buy", 1, undefined, 1500, { clientOrderId: 8 });
+  [exchange.timeout, isLosingSubmissions] = [50, true];
+  return { exchange, restoreSubmissions: () => (isLosingSubmissions = false) };
+}
+
+async function assertOpenIdsAfterOrder(exchange, expectedIds) {
+  exchange.timeout = 30_000;
+  await exchange.createLimitBuyOrder(SYMBOL, 1, 890, { clientOrderId: 9 });
+  assert.deepEqual((await exchange.fetchOpenOrders()).map(({ id }) => id).sort(), expectedIds);
+}
+
+test("an undecided cancel outlasts a change of the settings and of the credentials", async (context) => {
+  const { exchange, restoreSubmissions } = await openInterruptedExchange(context);
+  await assert.rejects(exchange.cancelOrder("7"), ccxt.RequestTimeout);
+  const { privateKey } = exchange;
+  Object.assign(exchange, { timeout: 20_000, privateKey: undefined });
+  await exchange.fetchTicker(SYMBOL);
+  exchange.privateKey = `0x${privateKey}`;
+  exchange.options.endpoints = endpoints;
+  restoreSubmissions();
+  await assertOpenIdsAfterOrder(exchange, ["8", "9"]);
+});
+
+test("undecided cancels remove an edited order and a trigger order", async (context) => {
+  const { exchange, restoreSubmissions } = await openInterruptedExchange(context);
+  await assert.rejects(exchange.editOrder("7", SYMBOL, "limit", "buy", 1, 901), ccxt.RequestTimeout);
+  for (const id of ["7", "8"]) await assert.rejects(exchange.cancelOrder(id, SYMBOL), ccxt.RequestTimeout);
+  restoreSubmissions();
+  await assertOpenIdsAfterOrder(exchange, ["9"]);
+});
+
+test("a cancel works while queries fail, for an unknown id and for one that has changed its market", async (context) => {
+  const exchange = await openFundedExchange(context);
+  const other = openExchange(context, { privateKey: exchange.privateKey });
+  await exchange.createLimitBuyOrder(OTHER_SYMBOL, 1, 900, { clientOrderId: 7 });
+  await exchange.cancelOrder("7");
+  for (const clientOrderId of [7, 8]) await other.createLimitBuyOrder(SYMBOL, 1, 900, { clientOrderId });
+  exchange.options.settings = { ...options.settings, queryTimeoutMs: 100 };
+  context.mock.method(globalThis, "fetch", () => Promise.reject(new Error("queries are unavailable")));
+  for (const id of ["7", "8"]) assertMembers(await exchange.cancelOrder(id, SYMBOL), { status: "canceled" });
+});
