@@ -36,7 +36,9 @@ class RotatedChain:
             operators.replace_validator(index, keeps_disk=True)
         self.page = localnet.validators[3].fetch_json("/v1/epochs")
         localnet.wait_until_ready(self.page["root_height"] + 1)
-        self.reader = AccountReader(localnet, self.key_file, typescript_library, trusted_epoch_id=self.page["epoch_id"])
+        self.reader = AccountReader(
+            localnet, self.key_file, typescript_library, trusted_epoch_id=self.page["history_id"]
+        )
 
     def open_client(self, **settings):
         endpoints = list_endpoints(self.localnet)
@@ -108,7 +110,8 @@ def test_forged_header_below_the_trusted_epoch_is_rejected(chain, client_name):
 
 @pytest.mark.parametrize("client_name", CLIENT_NAMES)
 def test_honest_endpoints_outvote_another_history_of_the_trusted_epoch(chain, client_name):
-    height = chain.reader.read_height(client_name, chain.make_spliced_proxy(), honest_count=3)
+    reader = dataclasses.replace(chain.reader, trusted_epoch_id=chain.page["epoch_id"])
+    height = reader.read_height(client_name, chain.make_spliced_proxy(), honest_count=3)
     assert chain.page["root_height"] < height < 10**9
 
 
