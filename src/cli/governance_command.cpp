@@ -191,7 +191,10 @@ void submit_proposal(const GovernanceArguments& arguments) {
 
 void print_epochs(const GovernanceArguments& arguments) {
   const load::Cluster cluster = read_running_cluster(arguments.cluster);
-  const SharedEpochs epochs = fetch_epochs(cluster);
+  SharedEpochs epochs = fetch_epochs(cluster);
+  if (!arguments.output_file.empty() && !arguments.cluster.trusted_epoch_id.empty())
+    epochs = unwrap_or_fail(client::confirm_closing_headers(*cluster.verifier, cluster.endpoints),
+                            ExitCode::verification_failure);
   if (!arguments.output_file.empty())
     unwrap_or_fail(config::write_epochs_file(arguments.output_file, *epochs), ExitCode::failure);
   const Chain& chain = epochs->get_latest_chain();

@@ -83,7 +83,7 @@ class AccountReader:
         with furrow.BlockingClient(endpoints, self.localnet.genesis_file, key, settings) as client:
             try:
                 answer = client.fetch_open_orders()
-            except furrow.UnavailableError:
+            except (furrow.UnavailableError, furrow.ConfigurationError):
                 return None
         return answer.height if answer.is_verified else None
 

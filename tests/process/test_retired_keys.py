@@ -1,8 +1,10 @@
 """With a trusted epoch, no client accepts what retired keys forge, and each still verifies what they truly signed."""
 
+import asyncio
 import copy
 import dataclasses
 import json
+import subprocess
 
 import pytest
 from aiohttp import web
@@ -11,13 +13,14 @@ import furrow
 from account_readers import CLIENT_NAMES, AccountReader, ByteProxy, build_typescript_library
 from furrow import frames
 from furrow.codec import Codec
-from furrow.digests import VOTE_DOMAIN, compute_digest
+from furrow.digests import EPOCH_HISTORY_DOMAIN, VOTE_DOMAIN, compute_digest
 from furrow.proof_records import VOTE_DATA_CODEC, QuorumCertificate, ValidatorSignature
 from governance import Operators
-from localnet import Localnet
+from localnet import TIMEOUT_S, Localnet, make_command
 from python_client_support import create_funded_keys, list_endpoints, make_trade
 
 REJECTION_TIMEOUT_S = 1.5
+FORGED_HASH = b"\xab" * 32
 
 
 class RotatedChain:
@@ -122,6 +125,112 @@ def test_history_id_needs_no_second_endpoint(chain, client_name):
     assert reader.read_height(client_name, make_proxy(state)) == get_height(state)
     reader.timeout_s = REJECTION_TIMEOUT_S
     assert reader.read_height(client_name, chain.make_spliced_proxy()) is None
+
+
+@pytest.mark.parametrize("client_name", CLIENT_NAMES)
+def test_one_endpoint_does_not_confirm_an_epoch_id(chain, client_name):
+    reader = dataclasses.replace(chain.reader, trusted_epoch_id=chain.page["epoch_id"], timeout_s=REJECTION_TIMEOUT_S)
+    assert reader.read_height(client_name, chain.make_spliced_proxy()) is None
+
+
+def test_python_names_the_history_id_unless_its_only_endpoint_is_trusted(chain):
+    def fetch_account(**settings):
+        settings = furrow.Settings(trusted_epoch_id=chain.page["epoch_id"], **settings)
+        endpoints = list_endpoints(chain.localnet)[:1]
+        with furrow.BlockingClient(endpoints, chain.localnet.genesis_file, chain.key, settings) as client:
+            return client.fetch_account()
+
+    with pytest.raises(furrow.ConfigurationError, match="history_id"):
+        fetch_account()
+    assert fetch_account(max_faulty_endpoints=0).height > chain.page["root_height"]
+
+
+@pytest.mark.parametrize("client_name", CLIENT_NAMES)
+def test_only_a_trusted_epoch_demands_headers_if_over_f_signers_are_current(chain, client_name):
+    """The endpoint has two epochs, so one key is retired, and serves no headers, like an archive with a gap."""
+    page = chain.page | {"epoch": 1, **{name: chain.page[name][:1] for name in ("proofs", "encoded_blocks")}}
+    block_id = page["proofs"][0]["certificate"]["data"]["committed_header"]["block_id"]
+    state = copy.deepcopy(chain.old_state)
+    chain.sign_certificate(state.finality.certificate, chain.chain_id)
+    history_id = compute_digest(EPOCH_HISTORY_DOMAIN, chain.chain_id + bytes.fromhex(block_id)).hex()
+
+    def make_archive():
+        invalid_state = copy.deepcopy(state)  # It makes the client fetch the epochs.
+        invalid_state.finality.certificate.signatures.pop()
+        proxies = [make_proxy(state, page), make_proxy(invalid_state, page)]
+
+        async def answer_query(request):
+            if request.path.startswith("/v1/blocks/"):
+                return web.json_response({"code": "history_unavailable", "message": "pruned"}, status=410)
+            is_first_proof = request.path.startswith("/v1/proofs/") and len(proxies) > 1
+            return await (proxies.pop() if is_first_proof else proxies[0]).answer_query(request)
+
+        return ByteProxy(answer_query)
+
+    reader = dataclasses.replace(chain.reader, trusted_epoch_id=history_id, timeout_s=REJECTION_TIMEOUT_S)
+    assert reader.read_height(client_name, make_archive()) is None
+    if client_name != "command":  # It asks an endpoint only once.
+        reader = dataclasses.replace(chain.reader, trusted_epoch_id=None)
+        assert reader.read_height(client_name, make_archive()) == get_height(state)
+
+
+@pytest.mark.parametrize("client_name", CLIENT_NAMES)
+def test_old_proof_verifies_without_the_route_for_pages_of_headers(chain, client_name):
+    proxy = make_proxy(chain.old_state)
+
+    async def answer_query(request):
+        if request.path.endswith("/headers"):
+            return web.json_response({"code": "not_found", "message": "no such route"}, status=404)
+        return await proxy.answer_query(request)
+
+    assert chain.reader.read_height(client_name, ByteProxy(answer_query)) == get_height(chain.old_state)
+
+
+@pytest.mark.parametrize("client_name", ["python", "typescript"])
+def test_short_pages_of_headers_are_continued(chain, client_name):
+    proxy = make_proxy(chain.old_state)
+
+    async def answer_query(request):
+        if request.path.endswith("/headers"):
+            return web.json_response(chain.localnet.validators[3].fetch_json(f"{request.path}?limit=1"))
+        return await proxy.answer_query(request)
+
+    assert chain.reader.read_height(client_name, ByteProxy(answer_query)) == get_height(chain.old_state)
+
+
+def write_epochs_file(chain, path, trusted_id, page, first_index, last_index):
+    """Validator 0 serves `page`. Returns the text of the file, or None if the command refuses."""
+
+    async def run_governance():
+        endpoints, proxy = list_endpoints(chain.localnet), make_proxy(None, page)
+        async with proxy.serve_upstream(endpoints[0]):
+            urls = [endpoints[1], proxy.url, *endpoints[2:]][first_index : last_index + 1]
+            arguments = ["--endpoints", ",".join(urls), "--genesis", chain.localnet.genesis_file, "--output", path]
+            command = make_command("governance", "epochs", "--trusted-epoch", trusted_id, *arguments)
+            return await asyncio.to_thread(subprocess.run, command, capture_output=True, timeout=TIMEOUT_S)
+
+    if (process := asyncio.run(run_governance())).returncode != 0:
+        assert b"closing header" in process.stderr
+        return None
+    return path.read_text()
+
+
+def test_epochs_file_has_no_header_that_retired_keys_forged(chain, tmp_path):
+    page, path, history_id = copy.deepcopy(chain.page), tmp_path / "epochs.json", chain.page["history_id"]
+    assert write_epochs_file(chain, path, history_id, page, 1, 1) is not None
+    certificate = Codec(QuorumCertificate).parse_json(page["proofs"][0]["certificate"])
+    certificate.data.committed_header.state_hash = FORGED_HASH
+    chain.sign_certificate(certificate, chain.chain_id)
+    page["proofs"][0]["certificate"] = dataclasses.asdict(certificate)
+    assert write_epochs_file(chain, path, history_id, page, 1, 1) is None
+    assert FORGED_HASH.hex() not in write_epochs_file(chain, path, history_id, page, 1, 3)
+
+
+def test_epochs_file_has_no_unverified_signature(chain, tmp_path):
+    page = copy.deepcopy(chain.page)
+    page["proofs"][0]["certificate"]["signatures"][0]["signature"] = 2 * FORGED_HASH.hex()
+    text = write_epochs_file(chain, tmp_path / "epochs.json", chain.page["epoch_id"], page, 0, 3)
+    assert FORGED_HASH.hex() not in text
 
 
 def test_old_fills_and_streams_verify(chain):

@@ -1,5 +1,7 @@
 #include "client/epoch_download.h"
 
+#include <ranges>
+
 #include "client/endpoint_race.h"
 #include "client/http_client.h"
 #include "common/clock.h"
@@ -37,29 +39,38 @@ Result<ProofPage> fetch_proof_page(const Endpoint& endpoint, EpochNumber first_n
   return ProofPage{*latest_number, *std::move(proofs)};
 }
 
+// Each header has the id of its block, so this determines the history id too.
+Hash hash_closing_headers(const EpochHistory& history) {
+  Hash hash;
+  for (EpochNumber number = 0; number < history.get_latest_number(); ++number)
+    hash = hash_values(Domain::epoch_history, hash, history.get_proof(number).certificate.data.committed_header);
+  return hash;
+}
+
 // Retired keys can sign another sequence of epochs, also one that ends with the true closing block. So each endpoint's
-// sequence is kept apart. A history id selects one. An epoch id needs f + 1 equal ones, or no two that differ.
+// sequence is kept apart. A history id selects one. An epoch id needs f + 1 equal ones, and so do the closing headers,
+// which neither id covers.
 class TrustedEpochDownload {
  public:
+  enum class Scope : std::uint8_t { keys, closing_headers };
+
   TrustedEpochDownload(const Chain& chain, const TrustedEpoch& trusted_epoch, std::stop_token stop_token)
       : chain_{chain}, trusted_epoch_{trusted_epoch}, stop_token_{std::move(stop_token)} {}
 
-  // Returns null without such a sequence.
-  [[nodiscard]] SharedHistory select_history() {
+  // Returns a sequence in which `scope` is authentic, or null.
+  [[nodiscard]] SharedHistory select_history(Scope scope) {
     std::map<Hash, std::size_t> endpoint_counts;
-    SharedHistory latest_history;
-    bool is_confirmed = false;
+    SharedHistory selected_history;
     const auto consume_history = [&](const Endpoint& /*endpoint*/, SharedHistory history) {
       if (!history) return stop_token_.stop_requested();
-      latest_history = std::move(history);
-      const Hash& history_id = latest_history->get_history_id();
-      is_confirmed = ++endpoint_counts[history_id] > chain_.get_max_faulty_count() || history_id == trusted_epoch_.id;
-      return is_confirmed;
+      if (++endpoint_counts[hash_closing_headers(*history)] > chain_.get_max_faulty_count() ||
+          (scope == Scope::keys && history->get_history_id() == trusted_epoch_.id))
+        selected_history = std::move(history);
+      return selected_history != nullptr;
     };
     race_endpoints(trusted_epoch_.endpoints, 1, std::bind_front(&TrustedEpochDownload::download_history, this),
                    consume_history);
-    const bool is_unopposed = endpoint_counts.size() == 1 && !stop_token_.stop_requested();
-    return is_confirmed || is_unopposed ? latest_history : nullptr;
+    return selected_history;
   }
 
  private:
@@ -85,10 +96,13 @@ class TrustedEpochDownload {
 
   [[nodiscard]] Result<void> add_proof(EpochHistory& history, EpochProof proof) {
     const std::scoped_lock lock{mutex_};
-    if (certified_history_ids_.contains(extend_history_id(history.get_history_id(), proof)))
+    const Hash vote_hash = hash_values(Domain::epoch_history, history.get_history_id(), proof.certificate.data);
+    if (const auto known = valid_certificates_.find(vote_hash); known != valid_certificates_.end()) {
+      proof.certificate = known->second;
       return history.add_certified_proof(std::move(proof));
-    FURROW_RETURN_IF_ERROR(history.add_proof(*signature_verifier_, std::move(proof)));
-    certified_history_ids_.insert(history.get_history_id());
+    }
+    FURROW_RETURN_IF_ERROR(history.add_proof(*signature_verifier_, proof));
+    valid_certificates_.emplace(vote_hash, std::move(proof.certificate));
     return {};
   }
 
@@ -97,7 +111,7 @@ class TrustedEpochDownload {
   std::stop_token stop_token_;
   std::unique_ptr<crypto::Verifier> signature_verifier_ = crypto::make_ed25519_verifier();
   std::mutex mutex_;
-  std::set<Hash> certified_history_ids_;
+  std::map<Hash, QuorumCertificate> valid_certificates_;  // By the hash of the signers' history id and the vote.
 };
 
 // Adds a header above the last rotation of a key, which only current keys can certify.
@@ -115,6 +129,37 @@ Result<void> download_checkpoint(ProofVerifier& verifier, const Endpoint& endpoi
   return {};
 }
 
+// A node of release 0.5.0 serves only single headers. The page then ends at `height`.
+Result<std::vector<ExecutionHeader>> fetch_header_page(const Endpoint& endpoint,
+                                                       const LinkedHeaders::PageRequest& request, Height height,
+                                                       const std::stop_token& stop_token) {
+  const auto page =
+      find_json(endpoint, fmt::format("/v1/blocks/{}/headers?limit={}", request.height, request.header_count),
+                kDefaultHttpTimeout, kDefaultLookupTimeout, stop_token);
+  FURROW_RETURN_IF_ERROR(page);
+  std::vector<ExecutionHeader> headers;
+  if (!*page) {
+    for (Height next_height = request.height; headers.size() < request.header_count;) {
+      const auto header =
+          read_field<ExecutionHeader>(fetch_json(endpoint, fmt::format("/v1/blocks/{}", next_height),
+                                                 kDefaultHttpTimeout, kDefaultLookupTimeout, stop_token),
+                                      "/header");
+      FURROW_RETURN_IF_ERROR(header);
+      if (headers.emplace_back(*header).height <= height) break;
+      next_height = header->height - 1;
+    }
+    return headers;
+  }
+  const auto encoded_headers = read_field<std::vector<Bytes>>(**page, "/encoded_headers");
+  FURROW_RETURN_IF_ERROR(encoded_headers);
+  for (const Bytes& encoded_header : *encoded_headers) {
+    const auto header = decode<ExecutionHeader>(encoded_header);
+    if (!header) return make_error("a header below height {} is malformed", request.height);
+    headers.push_back(*header);
+  }
+  return headers;
+}
+
 Result<void> download_headers(ProofVerifier& verifier, const Endpoint& endpoint, Height height,
                               const std::stop_token& stop_token) {
   while (true) {
@@ -123,19 +168,10 @@ Result<void> download_headers(ProofVerifier& verifier, const Endpoint& endpoint,
       FURROW_RETURN_IF_ERROR(download_checkpoint(verifier, endpoint, stop_token));
       continue;
     }
-    const auto encoded_headers = read_field<std::vector<Bytes>>(
-        fetch_json(endpoint, fmt::format("/v1/blocks/{}/headers?limit={}", request->height, request->header_count),
-                   kDefaultHttpTimeout, kDefaultLookupTimeout, stop_token),
-        "/encoded_headers");
-    FURROW_RETURN_IF_ERROR(encoded_headers);
-    std::vector<ExecutionHeader> headers;
-    for (const Bytes& encoded_header : *encoded_headers) {
-      const auto header = decode<ExecutionHeader>(encoded_header);
-      if (!header) return make_error("a header below height {} is malformed", request->height);
-      headers.push_back(*header);
-    }
+    const auto headers = fetch_header_page(endpoint, *request, height, stop_token);
+    FURROW_RETURN_IF_ERROR(headers);
     const Result<bool> is_reached =
-        verifier.access_linked_headers([&](auto& linked) { return linked.add_page(*request, headers, height); });
+        verifier.access_linked_headers([&](auto& linked) { return linked.add_page(*request, *headers, height); });
     FURROW_RETURN_IF_ERROR(is_reached);
     if (*is_reached) return {};
   }
@@ -149,7 +185,8 @@ Result<void> download_epochs(ProofVerifier& verifier, const Endpoint& endpoint, 
     std::mutex& mutex = verifier.get_trusted_download_mutex();
     if (const std::unique_lock lock{mutex, std::try_to_lock}; !lock) {
       const std::scoped_lock waiting_lock{mutex};
-    } else if (auto history = TrustedEpochDownload{verifier.get_chain(), *trusted_epoch, stop_token}.select_history()) {
+    } else if (auto history = TrustedEpochDownload{verifier.get_chain(), *trusted_epoch, stop_token}.select_history(
+                   TrustedEpochDownload::Scope::keys)) {
       verifier.adopt_trusted_epochs(std::move(history));
     }
   }
@@ -177,6 +214,30 @@ void download_epochs_of_certificate(ProofVerifier& verifier, const Endpoint& end
     log_message(LogLevel::warning, "{} does not link height {} to the current keys: {}", endpoint.get_url(), height,
                 result.error().message);
   }
+}
+
+Result<SharedHistory> confirm_closing_headers(ProofVerifier& verifier, const std::vector<Endpoint>& endpoints) {
+  SharedHistory epochs = verifier.get_epochs();
+  std::vector<EpochProof> proofs = epochs->list_proofs(0);
+  std::erase_if(proofs, [&](const EpochProof& proof) { return !epochs->has_retired_signer(proof.certificate); });
+  if (proofs.empty()) return epochs;
+  const TrustedEpoch latest_epoch{epochs->get_history_id(), endpoints};
+  if (auto history = TrustedEpochDownload{verifier.get_chain(), latest_epoch, {}}.select_history(
+          TrustedEpochDownload::Scope::closing_headers))
+    return history;
+  for (const auto& [block, certificate] : std::views::reverse(proofs)) {
+    const auto link_header = [&](const Endpoint& endpoint) {
+      download_epochs_of_certificate(verifier, endpoint, certificate, {});
+      return static_cast<bool>(verifier.verify_certificate(certificate));
+    };
+    if (std::ranges::none_of(endpoints, link_header)) {
+      return make_error(
+          "a retired key has signed the closing header of height {}; no headers link it to the current keys, "
+          "and fewer than {} endpoints agree on it",
+          block->height, verifier.get_chain().get_max_faulty_count() + 1);
+    }
+  }
+  return epochs;
 }
 
 }  // namespace furrow::client

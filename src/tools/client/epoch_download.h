@@ -17,4 +17,9 @@ namespace furrow::client {
 void download_epochs_of_certificate(ProofVerifier& verifier, const Endpoint& endpoint,
                                     const QuorumCertificate& certificate, const std::stop_token& stop_token);
 
+// Returns the epochs of `verifier` with authentic closing headers, for a node's `epochs_file`. One that a retired key
+// has signed needs f + 1 equal answers of `endpoints`, or a hash chain to the current keys.
+[[nodiscard]] Result<std::shared_ptr<const EpochHistory>> confirm_closing_headers(
+    ProofVerifier& verifier, const std::vector<Endpoint>& endpoints);
+
 }  // namespace furrow::client

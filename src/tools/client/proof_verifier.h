@@ -41,7 +41,8 @@ class ProofVerifier {
   [[nodiscard]] std::mutex& get_trusted_download_mutex() { return trusted_download_mutex_; }
   // It fails for a certificate of an unknown epoch too.
   [[nodiscard]] Result<void> verify_signatures(const QuorumCertificate& certificate);
-  // The same, and if a signer's key is retired, the certified header must be among the linked ones.
+  // The same, and the certified header must be among the linked ones if a signer's key was retired before the trusted
+  // epoch, or if at most f signers still have their keys.
   [[nodiscard]] Result<void> verify_certificate(const QuorumCertificate& certificate);
   // Calls access(LinkedHeaders&) under the lock.
   auto access_linked_headers(const auto& access) {
@@ -66,6 +67,7 @@ class ProofVerifier {
   std::mutex trusted_download_mutex_;
   mutable std::mutex mutex_;
   std::shared_ptr<const EpochHistory> epochs_ = std::make_shared<const EpochHistory>(chain_);
+  std::shared_ptr<const EpochHistory> trusted_epochs_ = epochs_;
   bool is_trusted_epoch_missing_;
   LinkedHeaders linked_headers_;
   // By the vote's height, with every valid signature so far: each validator sends its own quorum of them.

@@ -99,6 +99,17 @@ TEST_F(MarketDataTest, MissingHistoryIsReportedAndGivesNoPartialCandle) {
   EXPECT_EQ(list_rows("ledger?", "entries", "height"), "2:2 syncing");
 }
 
+TEST_F(MarketDataTest, MissingBlockIsTemporaryDuringABackfill) {
+  for (const exchange::Amount amount : {1, 2}) validator.append_block({{{}, {make_fill(amount)}}});
+  validator.announce_restored_state();
+  validator.prune_history_below(Height{2});
+  for (const bool is_backfilling : {false, true}) {
+    validator.deliver_message(SyncStatus{.is_syncing = false, .is_backfilling = is_backfilling});
+    for (const char* const path : {"/v1/blocks/1", "/v1/blocks/1/headers", "/v1/blocks/1/finality"})
+      EXPECT_THAT(send_get(port, path).body, HasSubstr(is_backfilling ? "syncing" : "history_unavailable")) << path;
+  }
+}
+
 TEST(TickerTest, IncompleteWindowCountsOnlyTheTradesFromItsStart) {
   for (const std::size_t pruned_count : {1, 100, 398, 399}) {
     FakeValidator validator;

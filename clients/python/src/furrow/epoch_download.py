@@ -1,6 +1,7 @@
 """Fetches the epoch proofs and the headers that a message's certificates need, before the message is verified."""
 
 import asyncio
+import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -12,12 +13,14 @@ import aiohttp
 from furrow import frames
 from furrow.codec import U64, Codec
 from furrow.epochs import EpochHistory
-from furrow.errors import ClientClosedError, ProofError, ProtocolError
-from furrow.proof_records import FINALITY_CODEC, QuorumCertificate
+from furrow.errors import ClientClosedError, ConfigurationError, ProofError, ProtocolError
+from furrow.linked_headers import MAX_PAGE_LENGTH, MIN_PAGE_LENGTH, PageRequest
+from furrow.proof_records import FINALITY_CODEC, HEADER_CODEC, ExecutionHeader, QuorumCertificate
 from furrow.settings import Settings
 
 # All connections meet a new epoch at once. A faulty endpoint's download delays the others' only this long.
 MAX_SHARED_DOWNLOAD_WAIT_S = 0.05
+SINGLE_HEADER_CONCURRENCY = 16
 
 
 @dataclass(slots=True)
@@ -37,6 +40,12 @@ class _HeaderPage:
     encoded_headers: list[bytes]
 
 
+@dataclass(slots=True)
+class _HeightSummary:
+    header: ExecutionHeader
+
+
+_HEIGHT_SUMMARY_CODEC: Codec[_HeightSummary] = Codec(_HeightSummary)
 _PAGE_CODEC: Codec[_EpochPage] = Codec(_EpochPage)
 _HEADER_PAGE_CODEC: Codec[_HeaderPage] = Codec(_HeaderPage)
 _CERTIFICATE_CODEC: Codec[QuorumCertificate] = Codec(QuorumCertificate)
@@ -80,6 +89,7 @@ class EpochDownloader:
         self._settings = settings
         self._latest_download: asyncio.Future[None] | None = None
         self._trusted_download: asyncio.Task[None] | None = None
+        self._is_epoch_id = False  # Whether the trusted id has turned out to be no history id.
 
     async def prepare_certificates(self, endpoint: str, certificates: list[QuorumCertificate]) -> None:
         """The highest is first. One that stays invalid is left to the caller's verification."""
@@ -95,6 +105,14 @@ class EpochDownloader:
                     await self._fetch_headers(endpoint, height)
                 if history.find_unlinked_height(certificate) is not None:
                     return
+
+    def check_endpoint_count(self) -> None:
+        """Raises ConfigurationError if the endpoints are too few ever to confirm the trusted epoch."""
+        if self._is_epoch_id and len(self._endpoints) < self._confirmation_count:
+            raise ConfigurationError(
+                f"trusted_epoch_id is an epoch_id, which needs {self._confirmation_count} endpoints; use the "
+                "history_id that `furrow governance epochs` prints, or list more endpoints"
+            )
 
     async def close(self) -> None:
         if self._trusted_download is not None:
@@ -119,8 +137,7 @@ class EpochDownloader:
     async def _fetch_trusted_epochs(self) -> None:
         """Retired keys can sign another sequence of epochs, also one that ends with the true closing block.
 
-        So each endpoint's sequence is kept apart. A history id selects one. An epoch id needs f + 1 equal ones, or no
-        two that differ.
+        So each endpoint's sequence is kept apart. A history id selects one. An epoch id needs f + 1 equal ones.
         """
 
         async def fetch_candidate(endpoint: str, candidate: EpochHistory) -> EpochHistory | None:
@@ -140,8 +157,7 @@ class EpochDownloader:
                 endpoint_counts[history_id] += 1
                 if endpoint_counts[history_id] >= self._confirmation_count or history_id == candidate.missing_id:
                     return self._history.adopt_candidate(candidate)
-            if len(endpoint_counts) == 1:
-                self._history.adopt_candidate(next(filter(_has_reached_trusted_epoch, candidates)))
+                self._is_epoch_id = True
         finally:
             for task in tasks:
                 task.cancel()
@@ -168,16 +184,33 @@ class EpochDownloader:
                 return
 
     async def _fetch_headers(self, endpoint: str, height: int) -> None:
-        linked_headers = self._history.linked_headers
+        """The pages grow only while they arrive quickly, because a timeout loses the one in progress."""
+        linked_headers, max_header_count = self._history.linked_headers, MIN_PAGE_LENGTH
         while True:
-            if (request := linked_headers.find_next_page(height)) is None:
+            if (request := linked_headers.find_next_page(height, max_header_count)) is None:
                 await self._fetch_checkpoint(endpoint)
                 continue
-            path = f"/v1/blocks/{request.height}/headers?limit={request.header_count}"
-            if (body := await self._fetch_object(endpoint, path)) is None:
-                raise ProofError(f"{path} is not_found; upgrade the node if its release is older than this client's")
-            if linked_headers.add_page(request, _HEADER_PAGE_CODEC.parse_json(body).encoded_headers, height):
+            start_time = time.monotonic()
+            if linked_headers.add_page(request, await self._fetch_header_page(endpoint, request), height):
                 return
+            if time.monotonic() - start_time < self._settings.failover_timeout_s / 4:
+                max_header_count = min(2 * max_header_count, MAX_PAGE_LENGTH)
+
+    async def _fetch_header_page(self, endpoint: str, request: PageRequest) -> list[bytes]:
+        """A node of release 0.5.0 serves only the header at or below a single height."""
+        path = f"/v1/blocks/{request.height}/headers?limit={request.header_count}"
+        if (body := await self._fetch_object(endpoint, path)) is not None:
+            return _HEADER_PAGE_CODEC.parse_json(body).encoded_headers
+        heights = range(request.height, max(request.height - SINGLE_HEADER_CONCURRENCY, -1), -1)
+        fetches = (self._fetch_object(endpoint, f"/v1/blocks/{height}") for height in heights)
+        encoded_headers: dict[bytes, None] = {}
+        for body in await asyncio.gather(*fetches, return_exceptions=True):
+            if isinstance(body, BaseException):
+                if not encoded_headers:
+                    raise body
+                break
+            encoded_headers[HEADER_CODEC.encode_value(_HEIGHT_SUMMARY_CODEC.parse_json(body).header)] = None
+        return list(encoded_headers)
 
     async def _fetch_checkpoint(self, endpoint: str) -> None:
         """Adds a header above the last rotation of a key, which only current keys can certify."""

@@ -72,7 +72,9 @@ class EpochHistory:
         self.missing_id = bytes.fromhex(trusted_epoch_id) if trusted_epoch_id else None
         if self.missing_id == genesis.chain_id:
             self.missing_id = None
-        self._quorum = len(genesis.validators) - get_max_faulty_count(genesis)
+        self._trusted_epoch = self.epochs[0]
+        self._max_faulty_count = get_max_faulty_count(genesis)
+        self._quorum = len(genesis.validators) - self._max_faulty_count
         self._checker = SignatureChecker()
         self._verified_signatures: dict[bytes, list[ValidatorSignature]] = {}  # By vote digest, oldest first.
         self._certified_epochs: dict[bytes, Epoch] = {}  # By history id. The candidates share it.
@@ -87,7 +89,7 @@ class EpochHistory:
 
     def adopt_candidate(self, candidate: "EpochHistory") -> None:
         """`candidate` ends with the trusted epoch."""
-        self.epochs[:], self.missing_id = candidate.epochs, None
+        self.epochs[:], self._trusted_epoch, self.missing_id = candidate.epochs, candidate.epochs[-1], None
 
     def verify_certificate(self, certificate: QuorumCertificate) -> None:
         """Raises ProofError unless `certificate` is signed, and proves its header without relying on a retired key."""
@@ -105,13 +107,20 @@ class EpochHistory:
         return True
 
     def find_unlinked_height(self, certificate: QuorumCertificate) -> int | None:
-        """Returns the committed height if a signer has another key by now, and `linked_headers` lacks the header."""
-        header, latest = certificate.data.committed_header, self.epochs[-1]
+        """Returns the committed height if the signatures do not suffice, and `linked_headers` lacks the header.
+
+        They suffice if no signer's key was retired before the trusted epoch, and f + 1 signers still have their keys.
+        """
+        header, latest, trusted = certificate.data.committed_header, self.epochs[-1], self._trusted_epoch
         if header is None or header.height > latest.root_height:
             return None
-        key_pairs = enumerate(zip(self.find_epoch(header.height).public_keys, latest.public_keys, strict=True))
-        retired_signers = {index for index, (key, latest_key) in key_pairs if key != latest_key}
-        if retired_signers.isdisjoint(entry.signer for entry in certificate.signatures):
+        keys, signers = self.find_epoch(header.height).public_keys, [entry.signer for entry in certificate.signatures]
+
+        def count_retired_signers(epoch: Epoch) -> int:
+            return sum(keys[signer : signer + 1] != epoch.public_keys[signer : signer + 1] for signer in signers)
+
+        is_distrusted = header.height <= trusted.root_height and count_retired_signers(trusted) > 0
+        if not is_distrusted and count_retired_signers(latest) < self._quorum - self._max_faulty_count:
             return None
         return None if self.linked_headers.contains_header(header) else header.height
 
@@ -162,8 +171,10 @@ class EpochHistory:
 
     def _verify_epoch_signatures(self, certificate: QuorumCertificate) -> None:
         if self.missing_id is not None:
-            cause = f"no epoch proofs lead to trusted_epoch_id {self.missing_id.hex()}, or the endpoints' proofs differ"
-            raise ProofError(cause)
+            raise ProofError(
+                f"no epoch proofs lead to trusted_epoch_id {self.missing_id.hex()}; an epoch_id needs equal proofs "
+                "from f + 1 endpoints, a history_id only from one"
+            )
         header = certificate.data.committed_header
         self._verify_signatures(self.find_epoch(header.height if header else 0), certificate)
 

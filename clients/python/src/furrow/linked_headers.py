@@ -20,7 +20,7 @@ def hash_header(header: ExecutionHeader) -> bytes:
 
 @dataclass(frozen=True, slots=True)
 class PageRequest:
-    """Asks for the header of `height`, whose hash is `header_hash`, and its predecessors."""
+    """Asks for the last header up to `height`, whose hash is `header_hash`, and its predecessors."""
 
     height: int
     header_hash: bytes
@@ -37,10 +37,12 @@ def _add_recent_hashes(cache: dict[bytes, None], hashes: list[bytes]) -> None:
 
 
 class LinkedHeaders:
-    """The chain is followed downwards in pages. Each full page leaves a checkpoint, at which any endpoint resumes."""
+    """The chain is followed downwards in pages. Each page leaves a checkpoint, at which any endpoint resumes."""
 
     def __init__(self) -> None:
-        self._checkpoints: list[tuple[int, bytes]] = []  # Ascending heights, each with its header's hash.
+        self._checkpoints: list[
+            tuple[int, bytes]
+        ] = []  # Ascending heights, each with the hash of the last header up to it.
         self._page_hashes: dict[bytes, None] = {}
         # The proofs of one response can span more pages than are cached.
         self._used_hashes: dict[bytes, None] = {}
@@ -53,18 +55,23 @@ class LinkedHeaders:
 
     def add_checkpoint(self, header: ExecutionHeader) -> None:
         """`header` is known to be committed."""
-        checkpoint = header.height, hash_header(header)
-        index = bisect.bisect_left(self._checkpoints, checkpoint)
-        if self._checkpoints[index : index + 1] != [checkpoint]:
-            self._checkpoints.insert(index, checkpoint)
+        self._insert_checkpoint(header.height, hash_header(header))
 
-    def find_next_page(self, height: int) -> PageRequest | None:
+    def _insert_checkpoint(self, height: int, header_hash: bytes) -> None:
+        """Drops the next checkpoint if one page spans its neighbors, so that short pages do not multiply them."""
+        checkpoints, index = self._checkpoints, bisect.bisect_left(self._checkpoints, (height, b""))
+        if checkpoints[index : index + 1] != [(height, header_hash)]:
+            checkpoints.insert(index, (height, header_hash))
+        if index + 2 < len(checkpoints) and checkpoints[index + 2][0] - height < MAX_PAGE_LENGTH:
+            del checkpoints[index + 1]
+
+    def find_next_page(self, height: int, max_header_count: int) -> PageRequest | None:
         """Returns the next page on the way to `height`, or None without a checkpoint at or above that."""
         if (index := bisect.bisect_left(self._checkpoints, (height, b""))) == len(self._checkpoints):
             return None
         checkpoint_height, header_hash = self._checkpoints[index]
         # Twice the distance also covers the next heights of a reader that moves downwards.
-        header_count = min(max(2 * (checkpoint_height - height), MIN_PAGE_LENGTH), MAX_PAGE_LENGTH)
+        header_count = min(max(2 * (checkpoint_height - height), MIN_PAGE_LENGTH), max_header_count)
         return PageRequest(checkpoint_height, header_hash, header_count)
 
     def add_page(self, request: PageRequest, encoded_headers: list[bytes], height: int) -> bool:
@@ -75,10 +82,9 @@ class LinkedHeaders:
             raise ProofError(f"the headers do not link to height {request.height}")
         lowest_header = HEADER_CODEC.decode_value(encoded_headers[-1])
         is_reached = lowest_header.height <= height
-        if len(hashes) > request.header_count or (len(hashes) < request.header_count and not is_reached):
+        if len(hashes) > request.header_count:
             raise ProofError(f"expected {request.header_count} headers from height {request.height}, got {len(hashes)}")
-        if len(hashes) == MAX_PAGE_LENGTH:
-            self.add_checkpoint(lowest_header)
-        if is_reached:
-            _add_recent_hashes(self._page_hashes, hashes)
+        if lowest_header.height > 0:
+            self._insert_checkpoint(lowest_header.height - 1, lowest_header.previous_header_hash)
+        _add_recent_hashes(self._page_hashes, hashes)
         return is_reached

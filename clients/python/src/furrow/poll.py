@@ -159,6 +159,7 @@ class Poll(Generic[T]):
             self._timeout_counts[endpoint] += isinstance(error, TimeoutError)
             self._transport.record_failure(endpoint, error)
             self._transport.check_configuration()
+            self._transport.epoch_downloader.check_endpoint_count()
         else:
             self._errors.pop(endpoint, None)
             self._claims.pop(endpoint, None)

@@ -282,6 +282,7 @@ class Subscription(ABC, Generic[T]):
         if isinstance(error, ResubscribeError):
             return
         self._transport.check_configuration()
+        self._transport.epoch_downloader.check_endpoint_count()
         if isinstance(error, OSError) and error.errno in (errno.EMFILE, errno.ENFILE):
             raise StreamError(f"cannot open a connection: {error}")
         if isinstance(error, CursorError | HistoryUnavailableError):

@@ -9,7 +9,7 @@ import { applyOperations } from "./changes.js";
 import { computeDigest } from "./digests.js";
 import type { Genesis } from "./genesis.js";
 import { LinkedHeaders } from "./linked-headers.js";
-import { ValidatorSet } from "./validator-set.js";
+import { getMaxFaultyCount, ValidatorSet } from "./validator-set.js";
 
 const CLOSING_BLOCK_PREFIX = Uint8Array.of(0, 0);
 const MAX_CACHED_CERTIFICATES = 256;
@@ -31,6 +31,7 @@ export class EpochHistory {
   /** The trusted epoch's `historyId` or `id`, until the history has it. No certificate is accepted until then. */
   missingId: Uint8Array | undefined;
   private epochs: Epoch[];
+  private trustedEpoch: Epoch;
   /** By history id, with checks in progress. The candidates share it. */
   private certifiedEpochs = new Map<string, Promise<Epoch>>();
   /** It is created with the epoch's first certificate. */
@@ -44,6 +45,7 @@ export class EpochHistory {
   ) {
     this.latest = { number: 0, id: genesis.chainId, historyId: genesis.chainId, rootHeight: 0n, config: genesis };
     this.epochs = [this.latest];
+    this.trustedEpoch = this.latest;
     this.missingId = areBytesEqual(trustedEpochId, genesis.chainId) ? undefined : trustedEpochId;
   }
 
@@ -66,6 +68,7 @@ export class EpochHistory {
   /** `candidate` ends with the trusted epoch. */
   adoptCandidate(candidate: EpochHistory): void {
     [this.epochs, this.latest, this.missingId] = [candidate.epochs, candidate.latest, undefined];
+    this.trustedEpoch = candidate.latest;
   }
 
   /** Returns the epoch of a block, unless that is from an epoch without a proof yet. */
@@ -77,19 +80,26 @@ export class EpochHistory {
   async verifyCertificate(certificate: QuorumCertificate, height: bigint): Promise<void> {
     if (this.missingId) {
       const id = bytesToHex(this.missingId);
-      throw new ProofError(`no epoch proofs lead to trustedEpochId ${id}, or the endpoints' proofs differ`);
+      throw new ProofError(
+        `no epoch proofs lead to trustedEpochId ${id}; an epoch_id needs equal proofs from f + 1 endpoints, a history_id only from one`,
+      );
     }
     await this.verifySignatures(this.findEpoch(height), certificate);
   }
 
-  /** Whether a signer has another key by now, and `linkedHeaders` lacks the certified `header`. */
+  /**
+   * Whether the signatures do not suffice, and `linkedHeaders` lacks the certified `header`. They suffice if no signer's
+   * key was retired before the trusted epoch, and f + 1 signers still have their keys.
+   */
   isUnlinked({ signatures }: QuorumCertificate, header: ExecutionHeader): boolean {
     const epoch = this.findEpoch(header.height);
-    return (
-      epoch !== this.latest &&
-      signatures.some(({ signer }) => !hasEqualKey(epoch, this.latest, signer)) &&
-      !this.linkedHeaders.containsHeader(header)
-    );
+    if (epoch === this.latest) return false;
+    const countSignersIn = (other: Epoch) =>
+      signatures.filter(({ signer }) => hasEqualKey(epoch, other, signer)).length;
+    const needsLink =
+      (epoch.number < this.trustedEpoch.number && countSignersIn(this.trustedEpoch) < signatures.length) ||
+      countSignersIn(this.latest) <= getMaxFaultyCount(this.genesis.validators.length);
+    return needsLink && !this.linkedHeaders.containsHeader(header);
   }
 
   /** Returns the height above which every epoch has the latest epoch's keys. */

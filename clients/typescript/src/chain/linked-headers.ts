@@ -12,7 +12,7 @@ const MAX_PAGE_LENGTH = 4096;
 const MAX_CACHED_HEADERS = 8 * MAX_PAGE_LENGTH;
 const DIGEST_BYTES = 32;
 
-/** Asks for the header of `height`, whose hash is `headerHash`, and its predecessors. */
+/** Asks for the last header up to `height`, whose hash is `headerHash`, and its predecessors. */
 export interface PageRequest {
   height: bigint;
   headerHash: Uint8Array;
@@ -23,11 +23,11 @@ export function hashHeader(header: ExecutionHeader): Uint8Array {
   return computeDigest("header", encodeValue("ExecutionHeader", header));
 }
 
-/** The chain is followed downwards in pages. Each full page leaves a checkpoint, at which any endpoint resumes. */
+/** The chain is followed downwards in pages. Each page leaves a checkpoint, at which any endpoint resumes. */
 export class LinkedHeaders {
   /** By ascending height. */
   private readonly checkpoints: { height: bigint; headerHash: Uint8Array }[] = [];
-  /** Of the pages that reached their height, oldest first. */
+  /** Of the pages that were short or reached their height, oldest first. */
   private readonly hashes = new Set<string>();
 
   containsHeader(header: ExecutionHeader): boolean {
@@ -36,9 +36,15 @@ export class LinkedHeaders {
 
   /** `header` is known to be committed. */
   addCheckpoint(header: ExecutionHeader): void {
-    const index = this.checkpoints.findLastIndex(({ height }) => height < header.height) + 1;
-    if (this.checkpoints[index]?.height !== header.height)
-      this.checkpoints.splice(index, 0, { height: header.height, headerHash: hashHeader(header) });
+    this.insertCheckpoint(header.height, hashHeader(header));
+  }
+
+  /** Drops the next checkpoint if one page spans its neighbors, so that short pages do not multiply them. */
+  private insertCheckpoint(height: bigint, headerHash: Uint8Array): void {
+    const index = this.checkpoints.findLastIndex((entry) => entry.height < height) + 1;
+    if (this.checkpoints[index]?.height !== height) this.checkpoints.splice(index, 0, { height, headerHash });
+    const upperHeight = this.checkpoints[index + 2]?.height;
+    if (upperHeight !== undefined && upperHeight - height < MAX_PAGE_LENGTH) this.checkpoints.splice(index + 1, 1);
   }
 
   /** Returns the next page on the way to `height`, or null without a checkpoint at or above that. */
@@ -60,18 +66,19 @@ export class LinkedHeaders {
     });
     const lowestHeader = decodeValue("ExecutionHeader", encodedHeaders.at(-1) ?? new Uint8Array());
     const isReached = lowestHeader.height <= height;
-    if (hashes.length > request.headerCount || (hashes.length < request.headerCount && !isReached)) {
+    if (hashes.length > request.headerCount) {
       throw new ProofError(
         `expected ${request.headerCount} headers from height ${request.height}, got ${hashes.length}`,
       );
     }
-    if (hashes.length === MAX_PAGE_LENGTH) this.addCheckpoint(lowestHeader);
-    if (!isReached) return false;
+    if (lowestHeader.height > 0n)
+      this.insertCheckpoint(lowestHeader.height - 1n, lowestHeader.previousHeaderHash.slice());
+    if (!isReached && hashes.length === MAX_PAGE_LENGTH) return false;
     for (const key of this.hashes) {
       if (this.hashes.size + hashes.length <= MAX_CACHED_HEADERS) break;
       this.hashes.delete(key);
     }
     for (const hash of hashes) this.hashes.add(bytesToHex(hash));
-    return true;
+    return isReached;
   }
 }

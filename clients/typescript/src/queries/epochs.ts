@@ -1,11 +1,14 @@
 import type { EpochHistory } from "../chain/epochs.js";
+import type { PageRequest } from "../chain/linked-headers.js";
 import { areBytesEqual, bytesToHex } from "../encoding/bytes.js";
+import { encodeValue } from "../encoding/encoder.js";
 import type { Parsed, Shape } from "../encoding/json.js";
 import { ProofError, UnavailableError } from "../errors.js";
 import { createChildController, waitForDelay } from "../network/abort.js";
 import type { Endpoints } from "../network/endpoints.js";
-import { fetchJson, formatUrl } from "../network/http.js";
+import { fetchJson, formatUrl, RefusalError } from "../network/http.js";
 
+const SINGLE_HEADER_CONCURRENCY = 16;
 const PAGE_SHAPE = { epoch: "u32", proofs: [{ certificate: "QuorumCertificate" }], encodedBlocks: "bytes[]" } as const;
 
 /**
@@ -40,11 +43,31 @@ export class EpochDownloader {
           await this.addCheckpoint(url);
           continue;
         }
-        const pageUrl = formatUrl(url, `/v1/blocks/${request.height}/headers`, { limit: request.headerCount });
-        const { encodedHeaders } = await this.fetchPage({ encodedHeaders: "bytes[]" } as const, pageUrl);
-        if (linkedHeaders.addPage(request, encodedHeaders, height)) return;
+        if (linkedHeaders.addPage(request, await this.fetchHeaderPage(url, request), height)) return;
       }
     });
+  }
+
+  /** A node of release 0.5.0 serves only the header at or below a single height. */
+  private async fetchHeaderPage(url: string, { height, headerCount }: PageRequest): Promise<Uint8Array[]> {
+    try {
+      const pageUrl = formatUrl(url, `/v1/blocks/${height}/headers`, { limit: headerCount });
+      return (await this.fetchPage({ encodedHeaders: "bytes[]" } as const, pageUrl)).encodedHeaders;
+    } catch (error) {
+      if (!(error instanceof RefusalError && error.code === "not_found")) throw error;
+    }
+    const fetches = Array.from({ length: Math.min(SINGLE_HEADER_CONCURRENCY, Number(height) + 1) }, (_, index) =>
+      this.fetchPage({ header: "ExecutionHeader" } as const, `${url}/v1/blocks/${height - BigInt(index)}`),
+    );
+    const encodedHeaders = new Map<bigint, Uint8Array>();
+    for (const result of await Promise.allSettled(fetches)) {
+      if (result.status === "rejected") {
+        if (encodedHeaders.size === 0) throw result.reason;
+        break;
+      }
+      encodedHeaders.set(result.value.header.height, encodeValue("ExecutionHeader", result.value.header));
+    }
+    return [...encodedHeaders.values()];
   }
 
   /** The signal of `download` is aborted when the wait ends. */
@@ -70,31 +93,29 @@ export class EpochDownloader {
 
   /**
    * Retired keys can sign another sequence of epochs, also one that ends with the true closing block. So each endpoint's
-   * sequence is kept apart. A history id selects one. An epoch id needs f + 1 equal ones, or no two that differ.
+   * sequence is kept apart. A history id selects one. An epoch id needs f + 1 equal ones.
    */
   private async downloadTrustedEpochs(): Promise<void> {
     const { urls, confirmationCount, settings, signal } = this.endpoints;
     const controller = createChildController(signal);
     const timer = setTimeout(() => controller.abort(), settings.queryTimeoutMs);
     const makeCandidate = this.history.makeCandidateFactory();
-    const groups = new Map<string, EpochHistory[]>();
+    const endpointCounts = new Map<string, number>();
     const downloadCandidate = async (url: string) => {
       const candidate = makeCandidate();
       await this.addPages(url, candidate, controller.signal, settings.failoverTimeoutMs);
       const { missingId } = this.history;
       if (!missingId || !candidate.hasReachedTrustedEpoch) return;
       const { historyId } = candidate.latest;
-      const group = [...(groups.get(bytesToHex(historyId)) ?? []), candidate];
-      groups.set(bytesToHex(historyId), group);
-      if (group.length < confirmationCount && !areBytesEqual(historyId, missingId)) return;
+      const endpointCount = (endpointCounts.get(bytesToHex(historyId)) ?? 0) + 1;
+      endpointCounts.set(bytesToHex(historyId), endpointCount);
+      if (endpointCount < confirmationCount && !areBytesEqual(historyId, missingId)) return;
       this.history.adoptCandidate(candidate);
       controller.abort();
     };
     await Promise.allSettled(urls.map(downloadCandidate));
     clearTimeout(timer);
     controller.abort();
-    const [[candidate] = []] = groups.values();
-    if (this.history.missingId && candidate && groups.size === 1) this.history.adoptCandidate(candidate);
   }
 
   private async joinDownload(url: string): Promise<void> {

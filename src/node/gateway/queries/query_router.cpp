@@ -33,9 +33,10 @@ void QueryRouter::run_query(const std::shared_ptr<const WorkerQuery>& query, Fre
     if (result.error().code == ErrorCode::not_found && freshness != Freshness::latest)
       return run_query(query, Freshness::latest);
     // Clients take `history_unavailable` as final, so it is not for a block that may still arrive or be indexed.
-    const bool is_temporary = result.error().code == ErrorCode::history_unavailable &&
-                              query->required_freshness != Freshness::any &&
-                              (environment.sync.is_backfilling || environment.results->get_index().is_catching_up());
+    const bool is_indexing =
+        query->required_freshness != Freshness::any && environment.results->get_index().is_catching_up();
+    const bool is_temporary =
+        result.error().code == ErrorCode::history_unavailable && (environment.sync.is_backfilling || is_indexing);
     query->respond(make_frame_response(
         is_temporary ? make_refusal(ErrorCode::syncing, result.error().message) : result.error(), height));
   };
