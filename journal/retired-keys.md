@@ -19,8 +19,9 @@ be reached. Old results must still verify: a bridge resumes from its cursor, and
 | Follow `previous_header_hash` upwards from the old header | Nothing is authentic until the end, so a timeout loses all progress and a false endpoint can waste it |
 | **Follow it downwards from a header of current keys** | Chosen. Each page is authentic on arrival, so any endpoint resumes at the last checkpoint |
 
-The chain is needed only if a signer's key has been replaced. A quorum of keys that are still current is as good as any current certificate. So listings,
-upgrades and moves cost nothing, and work with nodes of 0.5.0.
+The chain is needed if a signer's key was retired before the trusted epoch, or if at most f signers still have their keys. So listings, upgrades and moves cost nothing,
+and without a trusted epoch so do the first 33 replacements among 100 validators. Of f + 1 current signers one is correct, so the header is not invented. But one correct vote is no commit:
+with leaked keys, f faulty validators could complete the certificate of an abandoned block. So that rule is not enough below a trusted epoch, which promises that retired keys forge nothing.
 
 The cost is linear in the distance to the last replacement, once for each client. On 4 validators that shared three loaded cores with the client, a page of 4,096 headers
 has 1.4 MB and takes the node 50 to 80 ms. A distance of 192,000 blocks took TypeScript 12.6 s, and Python under 8 s; further blocks nearby took 4 to 90 ms.
@@ -35,7 +36,11 @@ other streams of its connection meanwhile. An accumulator is the remedy if that 
 - **That the epoch id determines the keys.** A block names its parent block, but not its epoch. Retired keys can sign a history that omits their own replacement and ends with the true
   closing block, and then sign *in* the trusted epoch. The change's signatures do not help, since a sole operator's change can be left out unnoticed. No check of that id alone can
   exclude this, short of every block since the genesis. So there is a `history_id`, which hashes all epoch ids. Redefining `epoch_id` would have broken clients of 0.5.0. An epoch id is still
-  accepted if f + 1 endpoints prove the same history, or if no two differ; one reachable honest endpoint then prevents the forgery.
+  accepted if f + 1 endpoints prove the same history.
+- **That an unopposed history is good enough for an epoch id.** The correct endpoints only had to be unreachable for a second.
+- **That every retired signer should demand the chain.** Retention deletes headers, so one replacement made an archive's whole history below a gap unverifiable. Below a trusted epoch that remains so.
+- **That the history id covers an `epochs_file`.** It covers no closing header, and the node takes those as checkpoints. Linking them all needs headers that are long pruned, so
+  `governance epochs` first asks for f + 1 equal answers.
 
 Each endpoint's history stays apart until one is adopted, so a false proof disables nothing. Equal epochs are verified once.
 

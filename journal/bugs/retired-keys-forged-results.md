@@ -16,3 +16,17 @@ that it uncovered. The C++ client also accepted a cached vote with any signature
 
 `test_retired_keys.py` for the three clients, `TrustedEpochTest`, `HeaderLinkDownloadTest` and `ClientTest.RejectsACachedVoteWithInvalidSignatures`. A result from before a key's replacement costs
 a download of the headers since then, about 15,000 a second, from a node of this release. Other results cost nothing more.
+
+## Errors of the first fix
+
+A second independent, model-run test found these. `test_retired_keys.py` covers each, unless another test is named.
+
+| Error | Correction | Cost |
+|---|---|---|
+| A trusted `epoch_id` was adopted from one endpoint if no other answered, and a forged withdrawal verified | It needs f + 1 endpoints. The error names `history_id` | A client with fewer endpoints must change its id |
+| One replaced key made an archive's results below a gap unverifiable | Without a trusted epoch, f + 1 current signers suffice | See [retired-keys.md](../retired-keys.md) |
+| Streams ended while their node backfilled the headers | The block routes answer `syncing` then, and both libraries continue a short page. `MarketDataTest.MissingBlockIsTemporaryDuringABackfill` | A pruned block is reported only after the backfill |
+| `governance epochs --output` wrote a closing header of retired keys, on which a node banned its correct peers | With `--trusted-epoch`, it needs f + 1 equal answers or a hash chain | A second download of the proofs |
+| It wrote an unsigned certificate for a block that another endpoint had proven | The verified certificate replaces it | None |
+| Nodes of 0.5.0 serve no pages of headers, so streams waited for ever | The clients fetch single headers | 16 a round trip; the command line 1 |
+| Python's pages of 1.4 MB timed out below 4 Mbit/s | They start at 64 headers and double while they are fast. `test_python_header_pages.py` | 6 more round trips |
