@@ -116,7 +116,11 @@ bool RequestPool::poll_stall_timer(MonotonicTime progress_time, Duration timeout
     if (last_unavailable_time_ < progress_time) return true;
     return is_bulk_request(request.body) && !request.is_overdue && request.send_time < progress_time + timeout;
   });
-  return deadline.poll_timer(progress_time + (may_be_in_transit ? ResponseTimer::kMaxTimeout : timeout));
+  const MonotonicTime max_time = progress_time + ResponseTimer::kMaxTimeout;
+  if (may_be_in_transit) return deadline.poll_timer(max_time);
+  // An overdue response keeps its peer from being asked for more, so its arrival can leave no request in transit.
+  const bool is_answering = last_unavailable_time_ < progress_time && last_useful_time_ > progress_time;
+  return deadline.poll_timer(is_answering ? std::min(max_time, last_useful_time_ + timeout) : progress_time + timeout);
 }
 
 bool RequestPool::finish_request(PeerIndex peer, SyncRequestId request_id, MonotonicTime now,
@@ -128,6 +132,7 @@ bool RequestPool::finish_request(PeerIndex peer, SyncRequestId request_id, Monot
   Peer& state = peers_[peer];
   switch (rate_response(request.body)) {
     case ResponseQuality::useful:
+      last_useful_time_ = now;
       state.unavailable_backoff = kMinUnavailableBackoff;
       if (!request.is_superseded) record_response_time(request, now);
       break;

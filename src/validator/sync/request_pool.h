@@ -119,6 +119,7 @@ class RequestPool {
   // Of the answered requests for bulk data, when the latest was sent.
   MonotonicTime answered_send_time_ = MonotonicTime::min();
   MonotonicTime last_unavailable_time_ = MonotonicTime::min();
+  MonotonicTime last_useful_time_ = MonotonicTime::min();
 };
 
 }  // namespace furrow::sync

@@ -34,7 +34,7 @@ void SyncServer::handle_commit(const CommitStored& commit) {
   executed_height_ = commit.header.height;
   if (executed_height_ <= (certificate_ ? certificate_->get_committed_height() : Height{})) return;
   certificate_ = commit.certificate;
-  is_announcement_due_ = true;
+  for (auto& [peer, subscriber] : subscribers_) subscriber.is_announcement_due = true;
 }
 
 void SyncServer::handle_message(PeerIndex peer, ServingQueue::Message message) {
@@ -48,6 +48,8 @@ void SyncServer::handle_message(PeerIndex peer, ServingQueue::Message message) {
 void SyncServer::handle_renewal(PeerIndex peer, SnapshotRenewal renewal, MonotonicTime now) {
   snapshots_.renew_pin(peer, renewal.height, now);
   leases_.renew_lease(peer, now);
+  if (const auto subscriber = subscribers_.find(peer); subscriber != subscribers_.end())
+    subscriber->second.throttle_end_time = now + kPinRenewalInterval * 3 / 2;
   record_gap(peer, now);
 }
 
@@ -82,14 +84,26 @@ void SyncServer::remove_peer(PeerIndex peer) {
 
 void SyncServer::advance(NextDeadline& deadline) {
   if (!is_storage_open_) return;
-  if (is_announcement_due_) announce_commit(std::vector(subscribers_.begin(), subscribers_.end()));
-  is_announcement_due_ = false;
+  notify_subscribers(deadline);
   while (!queue_.is_empty() && !pending_read_ && deadline.poll_timer(pacer_.get_ready_time())) {
     auto next = queue_.pop_message();
     std::visit([&](auto& message) { serve_message(next.first, std::move(message), deadline.get_now()); }, next.second);
   }
   snapshots_.advance(deadline);
   update_retained_height(deadline);
+}
+
+void SyncServer::notify_subscribers(NextDeadline& deadline) {
+  std::vector<PeerIndex> peers;
+  for (auto& [peer, subscriber] : subscribers_) {
+    if (!subscriber.is_announcement_due ||
+        !deadline.poll_timer(std::min(subscriber.throttle_end_time, subscriber.next_throttled_time)))
+      continue;
+    subscriber.is_announcement_due = false;
+    subscriber.next_throttled_time = deadline.get_now() + kThrottledAnnouncementInterval;
+    peers.push_back(peer);
+  }
+  announce_commit(peers);
 }
 
 void SyncServer::update_retained_height(NextDeadline& deadline) {
@@ -103,7 +117,7 @@ void SyncServer::update_retained_height(NextDeadline& deadline) {
 
 // Validators learn of commits from consensus, so only followers may subscribe.
 void SyncServer::serve_message(PeerIndex peer, CommitQuery query, MonotonicTime now) {
-  if (query.is_subscription && !chain_.is_validator(peer)) subscribers_.insert(peer);
+  if (query.is_subscription && !chain_.is_validator(peer)) subscribers_.try_emplace(peer);
   announce_commit({&peer, 1});
   charge_peer(peer, 0, now);
 }

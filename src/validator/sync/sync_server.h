@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "common/token_bucket.h"
 #include "sync/history_holders.h"
@@ -16,6 +16,8 @@ class SyncServer {
  public:
   // The least that a message is charged, which limits the rate of small ones.
   static constexpr std::uint64_t kMinRequestCostBytes = 4 * kKibibyte;
+  // For a subscriber that downloads a snapshot. A certificate for every commit could take much of a slow link.
+  static constexpr Duration kThrottledAnnouncementInterval = std::chrono::milliseconds{250};
 
   SyncServer(const ComponentContext& context, const Options& options);
 
@@ -39,6 +41,13 @@ class SyncServer {
     std::uint64_t request_id = 0;
   };
 
+  struct Subscriber {
+    bool is_announcement_due = false;
+    MonotonicTime throttle_end_time = MonotonicTime::min();
+    MonotonicTime next_throttled_time = MonotonicTime::min();
+  };
+
+  void notify_subscribers(NextDeadline& deadline);
   void serve_message(PeerIndex peer, CommitQuery query, MonotonicTime now);
   void serve_message(PeerIndex peer, SnapshotQuery query, MonotonicTime now);
   void serve_message(PeerIndex peer, SyncRequest request, MonotonicTime now);
@@ -67,8 +76,7 @@ class SyncServer {
   bool is_backfilling_ = true;
   std::shared_ptr<const QuorumCertificate> certificate_;
   Height executed_height_;
-  std::set<PeerIndex> subscribers_;
-  bool is_announcement_due_ = false;
+  std::map<PeerIndex, Subscriber> subscribers_;
 };
 
 }  // namespace furrow::sync

@@ -99,6 +99,35 @@ TEST_F(ServerTest, OfferIsOfTheFirstCommitOfTheNextPeriodOrOfTheLastOneAfterASta
             (server->list_messages<SnapshotReaderInput, HoldSnapshot>().size()));
 }
 
+TEST_F(ServerTest, SubscriberThatDownloadsASnapshotGetsFewAnnouncementsThatEndWithTheLatest) {
+  constexpr PeerIndex kFollower = 100;
+  chain.append_commit({});
+  start_server();
+  send_message(kFollower, CommitQuery{.is_subscription = true});
+  server->run_for(10ms);
+  const auto announce_commits = [&] {
+    server->run_for(10ms);
+    server->peer_messages.clear();
+    for (int index = 0; index < 100; ++index) {
+      apply_commit(*server, chain.append_commit({.batch_count = 0}));
+      server->run_for(10ms);
+    }
+    server->run_for(SyncServer::kThrottledAnnouncementInterval);
+    std::vector<Height> heights;
+    for (const auto& [peer, message] : server->peer_messages) {
+      if (const auto* announcement = std::get_if<CommitAnnouncement>(&message);
+          peer == kFollower && announcement != nullptr)
+        heights.push_back(announcement->certificate->get_committed_height());
+    }
+    EXPECT_THAT(heights, ::testing::Contains(chain.get_height()));
+    return heights.size();
+  };
+  send_message(kFollower, SnapshotRenewal{{1}});
+  EXPECT_LE(announce_commits(), 6U);
+  server->run_for(kPinRenewalInterval);
+  EXPECT_GE(announce_commits(), 50U);
+}
+
 TEST_F(ServerTest, GreedyPeerNeitherExceedsThePinLimitNorEvictsAReservedPin) {
   constexpr Height kFirstOfMinute{240};
   chain.append_commit({});
