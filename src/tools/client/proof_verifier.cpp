@@ -140,4 +140,9 @@ std::optional<ExecutionHeader> ProofVerifier::find_highest_proven_header() const
   return proven_headers_.empty() ? std::nullopt : std::optional{proven_headers_.rbegin()->second};
 }
 
+std::size_t ProofVerifier::get_cached_height_count() const {
+  const std::scoped_lock lock{mutex_};
+  return std::max(signed_votes_.size(), proven_headers_.size());
+}
+
 }  // namespace furrow::client

@@ -54,6 +54,8 @@ class ProofVerifier {
   // The first height for which two different headers were proven, which means that the chain's safety has failed.
   [[nodiscard]] std::optional<Height> get_conflicting_height() const;
   [[nodiscard]] std::optional<ExecutionHeader> find_highest_proven_header() const;
+  // Of the larger cache.
+  [[nodiscard]] std::size_t get_cached_height_count() const;
   // Counts the malformed frames, invalid proofs and other wrong answers of all clients that share this verifier.
   void record_wrong_answer() { ++wrong_answer_count_; }
   [[nodiscard]] std::uint64_t get_wrong_answer_count() const { return wrong_answer_count_; }

@@ -199,6 +199,20 @@ TEST_F(ClientTest, RejectsACachedVoteWithInvalidSignatures) {
   EXPECT_TRUE(verifier_.verify_finality(proof));
 }
 
+TEST_F(ClientTest, EvictsTheLowestHeightFromAFullCache) {
+  for (std::uint64_t height = 1; height <= ProofVerifier::kMaxCachedHeights + 1; ++height) {
+    ASSERT_TRUE(verifier_.verify_finality(make_commit({height}).finality));
+    ASSERT_EQ(verifier_.get_cached_height_count(), std::min(height, ProofVerifier::kMaxCachedHeights));
+  }
+  FinalityProof evicted_proof = make_commit({1}).finality;
+  EXPECT_TRUE(verifier_.verify_finality(evicted_proof));
+  evicted_proof.certificate.signatures.clear();
+  EXPECT_FALSE(verifier_.verify_finality(evicted_proof));
+  EXPECT_EQ(verifier_.get_cached_height_count(), ProofVerifier::kMaxCachedHeights);
+  EXPECT_EQ(verifier_.find_highest_proven_header().value_or(ExecutionHeader{}).height,
+            Height{ProofVerifier::kMaxCachedHeights + 1});
+}
+
 TEST_F(ClientTest, ResendsSameBytesAfterDisconnect) {
   add_server({{.closes_connection = true}});
   add_server({make_reply(make_commit())});
