@@ -147,7 +147,7 @@ export class Submitter {
       () => undefined,
     );
     if (targets) {
-      removeVoidCancels(submissions, targets);
+      removeVoidCancels(submissions, targets, this.endpoints.verifier.genesis.maxClockSkewMs);
       this.sender.resendRequests();
     }
     await waitForDelay(VOID_CHECK_INTERVAL_MS, this.endpoints.signal);

@@ -6,6 +6,8 @@ import type { Submission } from "./submission.js";
 
 /** What a cancel can name: the open orders, and the trigger orders, which can become open ones. */
 export interface CancelTargets {
+  /** The block time of the state. */
+  timeMs: number;
   clientOrderIds: Set<bigint>;
   orderIds: Set<bigint>;
   markets: Set<number>;
@@ -15,6 +17,7 @@ export function readCancelTargets(state: ProvenState, owner: Uint8Array): Cancel
   const { orders } = state.readOpenOrders(owner);
   const entries = [...orders, ...(state.findAccount(owner)?.triggerOrders ?? [])];
   return {
+    timeMs: Number(state.block.timeMs),
     clientOrderIds: new Set(entries.map(({ clientOrderId }) => clientOrderId)),
     orderIds: new Set(orders.map(({ orderId }) => orderId)),
     markets: new Set(entries.map(({ market }) => market)),
@@ -32,8 +35,12 @@ export function listCheckableCancels(submissions: Submission[], blockTimeMs: num
   return checkable;
 }
 
-/** `submissions` are a result of `listCheckableCancels`, and `targets` are of a later state. */
-export function removeVoidCancels(submissions: Submission[], targets: CancelTargets): void {
+/**
+ * `checkable` is a result of `listCheckableCancels`, and `targets` are of a later state. A state from before a call can
+ * lack an order that the caller knew of, so it says nothing about that call's cancels.
+ */
+export function removeVoidCancels(checkable: Submission[], targets: CancelTargets, maxClockSkewMs: number): void {
+  const submissions = checkable.filter(({ startTimeMs }) => startTimeMs + maxClockSkewMs <= targets.timeMs);
   // No order lies between them, so only the last schedule matters.
   const lastScheduling = submissions.findLast(({ cancels }) => cancels.some(isSchedule));
   for (const submission of submissions) {

@@ -52,6 +52,14 @@ test("a long backlog of cancels is signed without a quadratic search", () => {
   assert.equal(startSession(...cancels).versions.at(-1).after, cancels.length - 1);
 });
 
+test("a state that can be older than a cancel does not make it void", () => {
+  const [cancel] = startSession([CANCEL]).session.submissions;
+  removeVoidCancels([cancel], { timeMs: 1999, clientOrderIds: new Set() }, 2000);
+  assert.deepEqual(cancel.cancels, [CANCEL]);
+  removeVoidCancels([cancel], { timeMs: 2000, clientOrderIds: new Set() }, 2000);
+  assert.deepEqual(cancel.cancels, []);
+});
+
 test("a cancel is void only without an open order, and once the earlier orders have expired", () => {
   const [schedule, otherCancel] = [
     { type: "schedule_cancel_all", deadlineMs: 1n },
@@ -60,7 +68,7 @@ test("a cancel is void only without an open order, and once the earlier orders h
   const { session } = startSession([schedule, otherCancel, ORDER], [schedule, CANCEL], [CANCEL], [ORDER]);
   const submissions = [...session.submissions];
   assert.deepEqual(listCheckableCancels(submissions, 3000), submissions.slice(0, 1));
-  removeVoidCancels(listCheckableCancels(submissions, 3001), { clientOrderIds: new Set([2n]) });
+  removeVoidCancels(listCheckableCancels(submissions, 3001), { timeMs: 3001, clientOrderIds: new Set([2n]) }, 2000);
   assert.deepEqual(
     session.renewVersions(makeClock(3001)).map(({ actions, after }) => [actions, after]),
     [
