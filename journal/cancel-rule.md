@@ -13,14 +13,14 @@ silent endpoints. The journal admitted a tenth: behind cancels without allowance
 
 | Part | Meaning | What it replaced |
 |---|---|---|
-| Only evidence ends it | A receipt, a request that repeats it, a proven state without its order, or its deadline in proven block time. If the rest of its request would shorten that deadline, the rest fails | The deadline fell to an order's 3 s after a read of the id, or on one endpoint's status. A batch's cancels ended with the batch |
+| Only evidence ends it | A receipt, a request that repeats it, a proven state without its order, or its deadline in proven block time. If the rest of its request would shorten that deadline, the rest fails | The deadline fell to an order's 3 s after a read of the id, or on one endpoint's status. |
 | It reaches a correct node | Once overdue, it goes to f + 1 endpoints at once, on any connection that has proven a block of this chain | TypeScript tried one endpoint at a time, and only with a proof under 3 s old |
 | It delays only what it can affect | Nothing waits for a *void* cancel. A cancel-all waits for no request that is itself only waiting: orders and payments there fail, and other cancels follow it, before any later order | Only a revocation looked behind the head of the queue, and only for cancels that it repeated |
 
-A cancel is void if a proven state has no order, and no trigger order, that it names, and no earlier request of the client can place one after that state. The client asks only after
+A cancel is void if a proven state has no order, and no trigger order, that it names, that state is `max_clock_skew_ms` younger than the call, and no earlier request of the client can place one after that state. The client asks only after
 a `rate_limited` refusal, twice a second at most. Void cancels are left out of `after`, so the next request that executes supersedes them. Nothing is renumbered or reordered.
 
-A false endpoint can claim `rate_limited`. That costs a query, and can turn the rejection of a useless cancel into an error. It cannot make a cancel void, because the state is proven.
+A false endpoint can claim `rate_limited`. That costs a query, and can turn the rejection of a useless cancel into an error. It cannot make a cancel void, because the state is proven and younger than the call.
 
 ## Options for the backlog
 
@@ -52,10 +52,15 @@ A number ends only the requests of its own session, and a restarted program cann
 
 | Option | Verdict |
 |---|---|
-| Sign exported requests with the fixed nonce | The next request would silently supersede a cancel that was signed in advance. It does nothing for a second key |
+| **Number exported requests and batches in the fixed nonce's session** | Chosen. One result ends them all, whatever their lifetimes. The export fixes the number, so a later request supersedes one that was signed in advance |
+| A second fixed session for exports | It needs a no-op at each start, which every first result would wait for, and exports would still supersede each other |
 | A chain rule by which the owner's number ends its trade keys' requests | One more lookup for each request of a trade key, in one direction only, and it breaks programs that use one nonce for all keys |
 | A committed marker of the latest expiry, which the next run reads | A cancel of a trade key would wait for the owner's allowance |
-| Delay only the first result | True to the letter, but the old order still rests after the new `CancelAll` |
-| **Short lifetimes, and a wait of one lifetime at the start** | Chosen. It holds for every key and export. A copy of a `CancelAll` goes at once, so open orders do not stay meanwhile |
+| **Delay only the first results** | Chosen for the owner of an account with a trade key, for one order lifetime. An old order can still execute meanwhile, but not after the result |
+| The same for every key and the longest lifetime | It would end everything, but each program with a trade key would get no result for 20 s, which is no better than having no `session_nonce` |
+| **Short lifetimes, and a wait of one lifetime at the start** | Built first, and removed. A cancel or revocation took 3.6 s after each start, and was never sent through a lagging node. An order lived 6 s, and a market order bought 4.7% above the mark price. Payments lived 3 s. Exported cancels and longer lifetimes still survived |
 
-The cost falls only on programs with a `session_nonce`: the first result takes 3 s, and a payment lives for 3 s instead of 20.
+The wrong guess was that a wait of one lifetime at the start is harmless. It broke three promises to mend one.
+
+No request waits now, and no lifetime changes. The owner's results in the first 3 s cost one query, and wait out the 3 s if the account has a trade key. Numbers take 9 bytes.
+What remains: a request of another key than the first result's only expires, unless it is a trade key's order and the result is the owner's.

@@ -1,6 +1,9 @@
-# An old order executed after a restarted program's cancel-all
+# Old requests executed after a restarted program's first result
 
 In an independent, model-run test, a program with a fixed `session_nonce` restarted and committed a `CancelAll`. A delayed order of its earlier run then rested, if that had been exported or signed by a trade key.
+Both were in other sessions, which the new number did not end.
 
-Both are in other sessions, which the new number does not end. [cancel-rule.md](../cancel-rule.md#a-restarted-program) has the options, and the cost of the chosen wait.
-`test_restarted_program_sends_only_a_copy_of_its_cancel_all_until_old_requests_have_expired` fails without it.
+The first fix held all requests for 3 s. A test of that fix found that it withheld cancels and revocations, let an order live 6 s, and still left exported cancels and long lifetimes alive. It is removed.
+Exports and batches are now numbered in the fixed session, and the owner's first results wait for the expiry of trade keys' orders. [cancel-rule.md](../cancel-rule.md#a-restarted-program) has the options, the costs and what remains.
+
+`test_first_request_with_a_session_nonce_is_sent_at_once_and_supersedes_earlier_exports` and `test_first_result_with_a_session_nonce_ends_a_request_of_a_trade_key` fail without the fix.

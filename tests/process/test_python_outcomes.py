@@ -547,6 +547,30 @@ def test_cancel_all_ends_the_orders_of_an_earlier_client_with_the_same_session_n
     assert run_async(release_request(shared_localnet, proxy.kept_requests[0])) == "superseded"
 
 
+@pytest.mark.parametrize(
+    "actions",
+    [
+        [BID],
+        pytest.param(
+            [furrow.CancelAll()],
+            marks=pytest.mark.xfail(strict=True, reason="a restart ends only the orders of another key"),
+        ),
+    ],
+)
+def test_first_result_with_a_session_nonce_ends_a_request_of_a_trade_key(shared_localnet, client, key, actions):
+    trade_key = furrow.generate_key().as_trade_key(key.public_key)
+    client.execute_actions(furrow.AddTradeKey(trade_key.public_key)).raise_for_rejection()
+
+    async def submit_request(other):
+        (await other.submit_request(other.sign_actions(*actions, key=trade_key))).cancel()
+        await wait_for_condition(lambda: proxy.kept_requests)
+
+    proxy = ScriptedProxy(client, actions, "accepted")
+    run_with_proxies(shared_localnet, key, [proxy], submit_request, session_nonce=7)
+    run_with_proxies(shared_localnet, key, [proxy], lambda other: other.execute_actions(WITHDRAWAL), session_nonce=7)
+    assert run_async(release_request(shared_localnet, proxy.kept_requests[0])) == "expired"
+
+
 @pytest.mark.parametrize("is_same_key", [True, False])
 def test_held_request_does_not_execute_after_a_later_one(shared_localnet, client, key, is_same_key):
     trade_key = furrow.generate_key().as_trade_key(key.public_key)

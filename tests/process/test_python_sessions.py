@@ -2,6 +2,7 @@
 
 import pickle
 import random
+import time
 
 import pytest
 
@@ -10,7 +11,7 @@ from furrow.account_queue import SESSION_CHANGE_TIMEOUT_S, AccountQueue
 from furrow.requests import RequestDraft, sign_drafts
 from furrow.session import Clock, SessionOptions
 from furrow.submission import make_submission
-from furrow.void_cancels import remove_void_cancels
+from furrow.void_cancels import remove_void_cancels, select_earlier_submissions
 from request_order_checker import Execution, Report, check_request_order, decode_session_request
 
 CHAIN_ID = bytes(32)
@@ -27,13 +28,15 @@ SCHEDULE = furrow.ScheduleCancelAll(1)
 class ModelClient:
     def __init__(self, **options):
         self.queue = AccountQueue(OWNER_KEY.public_key, SessionOptions(CHAIN_ID, MAX_LIFETIME_MS, 250, **options))
-        self.time_ms = 10**6
+        self.time_ms, self.session_nonce = 10**6, options.get("nonce")
 
     def get_clock(self):
         return Clock(self.time_ms, self.time_ms)
 
     def make_draft(self, *actions, key=OWNER_KEY):
-        return RequestDraft(key, CHAIN_ID, actions, self.time_ms + 3000, self.time_ms + MAX_LIFETIME_MS)
+        draft = RequestDraft(key, CHAIN_ID, actions, self.time_ms + 3000, self.time_ms + MAX_LIFETIME_MS)
+        draft.session_nonce = self.session_nonce
+        return draft
 
     def submit_actions(self, *actions, key=OWNER_KEY, has_capacity=True):
         return self.submit_request(furrow.Request.from_draft(self.make_draft(*actions, key=key)), has_capacity)
@@ -195,20 +198,50 @@ def test_noop_of_a_batch_ends_the_successors_of_an_abandoned_request_and_not_its
     assert noop.number > payment.number
 
 
-@pytest.mark.parametrize("previous_number", [0, 1, 2])
-def test_cancels_of_the_failed_part_of_a_batch_keep_their_position(previous_number):
-    client = ModelClient()
-    batch = submit_batch(client, [CANCEL, BID], [SCHEDULE])
+@pytest.mark.parametrize("nonce", [None, 7])
+@pytest.mark.parametrize(("executed_count", "expected_cancels"), enumerate([[[CANCEL]], [[SCHEDULE]], [], []]))
+def test_only_the_first_failed_request_of_a_batch_has_its_cancels_sent(nonce, executed_count, expected_cancels):
+    client = ModelClient(nonce=nonce)
+    batch = submit_batch(client, [CANCEL, BID], [SCHEDULE, BID], [CANCEL_ALL])
     order = client.submit_actions(BID)
     batch[0].abandon_actions("refused")
     client.advance_time(1)
+    noop_number = next(decode_current(entry).number for entry in batch if entry.current)
+    previous_number = batch[executed_count - 1].number if executed_count else 0
     batch[0].session.apply_substitute_receipt(batch[0], client.time_ms, lambda: previous_number)
     client.advance_time(1)
     client.advance_time(0)
-    assert [entry.is_disproved for entry in batch] == [previous_number < 1, previous_number < 2]
+    assert [entry.is_disproved for entry in batch] == [index >= executed_count for index in range(3)]
     requests = list(map(decode_current, order.session.submissions))
-    assert [entry.actions for entry in requests] == [[CANCEL], [SCHEDULE], [BID]][previous_number:]
-    assert [entry.after for entry in requests] == list(range(len(requests)))
+    assert [entry.actions for entry in requests] == [*expected_cancels, [BID]]
+    assert [entry.after for entry in requests] == [0, *(entry.number for entry in requests[:-1])]
+    assert nonce is None or requests[0].number > noop_number
+
+
+@pytest.mark.parametrize("first_actions", [[BID], [CANCEL]])
+def test_expired_batch_sends_no_cancel(first_actions):
+    client = ModelClient()
+    requests = sign_drafts([client.make_draft(*entry) for entry in (first_actions, [CANCEL_ALL], [SCHEDULE, BID])])
+    client.advance_time(3500)
+    for request in requests:
+        client.submit_request(request)
+    for _ in range(3):
+        client.advance_time(1)
+        assert not any(entry.current for entry in client.queue.iterate_admitted())
+    assert client.queue.is_idle()
+
+
+def test_cancels_of_a_failed_request_wait_for_its_predecessor_in_the_batch():
+    client = ModelClient()
+    first, requote = submit_batch(client, [BID], [CANCEL, BID])
+    requote.current.was_sent = False
+    requote.abandon_actions("refused")
+    client.advance_time(1)
+    assert [entry for entry in client.queue.iterate_admitted() if entry.current] == [first]
+    client.apply_receipt(first, previous_number=0)
+    client.advance_time(1)
+    client.advance_time(0)
+    assert [decode_current(entry).actions for entry in client.queue.iterate_admitted()] == [[CANCEL]]
 
 
 def test_nothing_is_signed_without_a_recent_block_time():
@@ -373,14 +406,53 @@ def test_void_cancel_of_another_key_delays_an_order_and_no_cancel():
     assert (decode_current(cancel).after, order.versions) == (0, [])
 
 
-def test_restarted_program_sends_only_a_copy_of_its_cancel_all_until_old_requests_have_expired():
-    client = ModelClient(nonce=7, min_block_time_ms=10**6 + 3000)
-    cancel_all = client.submit_actions(CANCEL_ALL)
-    assert [decode_current(entry).actions for entry in client.queue.iterate_admitted()] == [[CANCEL_ALL]]
-    client.advance_time(2999)
-    assert cancel_all.versions == []
-    client.advance_time(1)
-    assert decode_current(cancel_all).actions == [CANCEL_ALL]
+def test_state_from_before_a_cancel_does_not_make_it_void():
+    client = ModelClient()
+    earlier, later = client.submit_actions(CANCEL), client.submit_actions(furrow.CancelOrder(2))
+    earlier.start_time, later.start_time = time.monotonic() - 200, time.monotonic()
+    assert select_earlier_submissions([earlier, later], int(1000 * (time.time() - 100))) == [earlier]
+
+
+def export_actions(client, *actions):
+    request = furrow.Request.from_draft(client.make_draft(*actions))
+    request.export_versions()
+    return request
+
+
+def test_first_request_with_a_session_nonce_is_sent_at_once_and_supersedes_earlier_exports():
+    earlier_client = ModelClient(nonce=7)
+    exported = [export_actions(earlier_client, CANCEL_ALL), *sign_drafts([earlier_client.make_draft(WITHDRAWAL)] * 2)]
+    first = decode_current(ModelClient(nonce=7).submit_actions(CANCEL))
+    for body, sequence in (request.get_versions()[0].decode_body() for request in exported):
+        assert body.nonce == 7 and sequence.number < first.number
+
+
+def test_exported_order_with_a_session_nonce_waits_for_an_exported_cancel():
+    client = ModelClient(nonce=7)
+    cancel, order = [client.submit_request(export_actions(client, action)) for action in (CANCEL, BID)]
+    assert order.current is None
+    client.apply_receipt(cancel, previous_number=0)
+    assert decode_current(order).number > cancel.number
+
+
+def test_waiting_request_with_a_session_nonce_does_not_supersede_a_later_export():
+    client = ModelClient(nonce=7)
+    client.get_clock = lambda: Clock(client.time_ms, 0)
+    order = client.submit_actions(BID)
+    cancel = client.submit_request(export_actions(client, CANCEL))
+    del client.get_clock
+    client.advance_time(0)
+    client.apply_receipt(order, previous_number=0)
+    assert decode_current(cancel).number > order.number
+
+
+def test_superseded_export_fails_at_once_and_delays_nothing():
+    client = ModelClient(nonce=7)
+    request = export_actions(client, CANCEL)
+    client.apply_receipt(client.submit_actions(BID), previous_number=0)
+    cancel = client.submit_request(request)
+    assert (cancel.is_queued, cancel.list_undecided_versions()) == (False, [])
+    assert decode_current(client.submit_actions(BID)).after == 0
 
 
 class Simulation:
@@ -399,8 +471,8 @@ class Simulation:
         [furrow.ScheduleCancelAll(2), CANCEL],
     ]
 
-    def __init__(self, seed):
-        self.generator, self.client = random.Random(seed), ModelClient(waits_for_predecessor=seed % 4 == 0)
+    def __init__(self, seed, nonce):
+        self.generator, self.client = random.Random(seed), ModelClient(waits_for_predecessor=seed % 4 == 0, nonce=nonce)
         self.keys = [OWNER_KEY, TRADE_KEY, TRADE_KEY] if seed % 3 else [OWNER_KEY]
         self.submissions, self.reports, self.executions, self.receipts = [], [], [], []
         self.records = {}  # By signer and nonce: `current`, and the time of the last execution.
@@ -475,12 +547,13 @@ class Simulation:
         return len(self.executions)
 
 
-def run_simulations(seed_count=1000):
-    assert sum(Simulation(seed).run_steps() for seed in range(seed_count)) > 5 * seed_count
+def run_simulations(seed_count=1000, nonce=None):
+    assert sum(Simulation(seed, nonce).run_steps() for seed in range(seed_count)) > 5 * seed_count
 
 
-def test_guarantee_holds_in_random_executions():
-    run_simulations()
+@pytest.mark.parametrize("nonce", [None, 7])
+def test_guarantee_holds_in_random_executions(nonce):
+    run_simulations(nonce=nonce)
 
 
 @pytest.mark.parametrize(

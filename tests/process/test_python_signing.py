@@ -80,7 +80,9 @@ def test_request_with_several_versions_is_stored_whole_and_has_no_single_id():
 
 def test_each_request_of_a_batch_names_its_predecessor():
     requests = [decode_session_request(request.encoded) for request in sign_drafts([make_draft(BID)] * 3)]
-    assert [(request.number, request.after) for request in requests] == [(1, 0), (2, 1), (3, 2)]
+    numbers = [request.number for request in requests]
+    assert 0 < numbers[0] < numbers[1] < numbers[2]
+    assert [request.after for request in requests] == [0, *numbers[:2]]
     assert len({request.nonce for request in requests}) == 1
 
 

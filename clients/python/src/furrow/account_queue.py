@@ -10,19 +10,19 @@ import operator
 from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
 
-from furrow.actions import ACTION_CODEC, Action, CancelAll, RevokeTradeKey
+from furrow.actions import ACTION_CODEC, RevokeTradeKey
 from furrow.batch_session import BatchSession
 from furrow.payload import ALL_ORDERS, SCHEDULE
-from furrow.requests import Request, RequestDraft, is_batch_nonce
+from furrow.requests import Request, RequestDraft
 from furrow.results import Refused
 from furrow.session import Clock, Session, SessionOptions, is_block_time_recent
+from furrow.session_numbers import find_closing_number, reserve_number
 from furrow.subaccounts import has_owner_rights
 from furrow.submission import Submission, make_submission
 
 # A request waits this long for the receipts of another session. Then substitutes decide that session.
 SESSION_CHANGE_TIMEOUT_S = 0.5
-# The position before all submitted requests.
-EARLY_INDEX = -1
+OVERTAKEN_REASON = "with a session_nonce, its export fixed its number, and a request with a higher one has executed"
 
 _get_index = operator.attrgetter("index")
 
@@ -57,7 +57,9 @@ class AccountQueue:
         self._waiting_cancel_alls: dict[Submission, None] = {}
         self._schedules: deque[Submission] = deque()  # With a ScheduleCancelAll, from the oldest that is queued.
         self._overdue_submission: Submission | None = None  # It has waited SESSION_CHANGE_TIMEOUT_S for a session.
-        self._has_early_cancel_all = False
+        # With a `session_nonce`, several Session instances share one session of the chain.
+        self._last_shared_number = 0
+        self._proven_shared_numbers: dict[bytes, int] = {}  # By signer.
         self._ready_count = 0  # Of the waiting requests with `has_capacity`.
 
     def is_idle(self) -> bool:
@@ -69,6 +71,8 @@ class AccountQueue:
 
     def add_submission(self, submission: Submission, has_capacity: bool) -> None:
         submission.index = next(self._indexes)
+        if self._options.nonce is not None and submission.request.draft is not None:
+            submission.request.draft.reserve_number()
         while self._schedules and not self._schedules[0].is_queued:
             self._schedules.popleft()
         if self._schedules and submission.payload.is_cancel_all() and SCHEDULE not in submission.payload.cancel_scopes:
@@ -111,11 +115,11 @@ class AccountQueue:
         """Signs and yields each waiting request that can now be sent."""
         while self._ready_count:
             submission = next(iter(self.waiting))
-            if self._awaits_earlier_program(submission, clock):
-                if self._queue_early_cancel_all():
-                    continue
-                return
+            self._update_proven_numbers()
             submission.load_versions_if_exported()
+            if submission.number and self._is_superseded(submission.signer, submission.nonce, submission.number):
+                self.drop_waiting(submission, OVERTAKEN_REASON)
+                continue
             session = self._choose_session(submission)
             if (blocking_session := self._find_blocking_session(submission, session, clock)) is not None:
                 if self._expedite_cancel_all(blocking_session, clock):
@@ -130,8 +134,14 @@ class AccountQueue:
             if not submission.versions:
                 if not session.can_sign(submission, clock):
                     return
+                draft = submission.request.draft
+                if self._options.nonce is not None and draft is not None and draft.number <= self._last_shared_number:
+                    draft.number = reserve_number()
                 if not session.sign_submission(submission, clock):
                     continue
+            if submission.nonce == self._options.nonce:
+                last_number = find_closing_number(submission.number) or submission.number
+                self._last_shared_number = max(self._last_shared_number, last_number)
             self._remove_waiting(submission)
             session.add_submission(submission, clock)
             if session is not self._deposits_and_prices:
@@ -140,7 +150,7 @@ class AccountQueue:
 
     def close_blocking_session(self, clock: Clock, now: float) -> bool:
         """Returns True if a session has started to close, so that it needs `update_versions`."""
-        if not self._ready_count or clock.block_time_ms < self._options.min_block_time_ms:
+        if not self._ready_count:
             return False
         oldest = next(iter(self.waiting))
         session = self._find_blocking_session(oldest, self._choose_session(oldest), clock)
@@ -158,9 +168,7 @@ class AccountQueue:
 
     def expire_waiting(self, clock: Clock, connection_failure: str) -> None:
         reason = "it expired behind earlier requests before it could be sent"
-        if 0 < clock.block_time_ms < self._options.min_block_time_ms:
-            reason = "it expired while requests of an earlier program with this session_nonce could still execute"
-        elif not clock.block_time_ms:
+        if not clock.block_time_ms:
             reason = "it expired before it could be sent, because no endpoint proved a block" + connection_failure
         elif not is_block_time_recent(clock, self._options.max_lifetime_ms):
             age_s = (clock.local_time_ms - clock.block_time_ms) // 1000
@@ -184,31 +192,26 @@ class AccountQueue:
         self._waiting_cancel_alls.pop(submission, None)
         self._ready_count -= submission.has_capacity
 
-    def _awaits_earlier_program(self, submission: Submission, clock: Clock) -> bool:
-        is_early_cancel_all = submission.index == EARLY_INDEX
-        return clock.block_time_ms < self._options.min_block_time_ms and not is_early_cancel_all
+    def _update_proven_numbers(self) -> None:
+        for session in self._active_sessions:
+            if session.nonce == self._options.nonce and session.proven_number:
+                proven_number = self._proven_shared_numbers.get(session.signer, 0)
+                self._proven_shared_numbers[session.signer] = max(proven_number, session.proven_number)
 
-    def _queue_early_cancel_all(self) -> bool:
-        """The open orders do not stay while a cancel-all waits for an earlier program. Returns True if it adds one."""
-        cancel_all = next(iter(self._waiting_cancel_alls), None)
-        if cancel_all is None or self._has_early_cancel_all:
-            return False
-        self._has_early_cancel_all = True
-        self._queue_cancels(cancel_all, [CancelAll()], EARLY_INDEX)
-        return True
+    def _is_superseded(self, signer: bytes, nonce: int, number: int) -> bool:
+        return nonce == self._options.nonce and number < self._proven_shared_numbers.get(signer, 0)
 
     def _resubmit_cancels(self, failed: Submission) -> None:
-        self._queue_cancels(failed, ACTION_CODEC.decode_values(failed.cancels.data), failed.index)
-
-    def _queue_cancels(self, source: Submission, cancels: list[Action], index: int) -> None:
-        """Adds a request without a caller, with the key and the deadline of `source`, in the position `index`."""
-        if source.key is None:
+        """Adds a request without a caller, with the cancels, the key, the deadline and the position of `failed`."""
+        if failed.key is None:
             return
-        deadline_ms = source.cancel_deadline_ms
-        draft = RequestDraft(source.key, self._options.chain_id, cancels, deadline_ms, deadline_ms)
-        submission = make_submission(Request.from_draft(draft), None, source.start_time)
-        submission.index, submission.has_outcome = index, True
-        earlier = list(itertools.takewhile(lambda entry: entry.index < index, self.waiting))
+        cancels, deadline_ms = ACTION_CODEC.decode_values(failed.cancels.data), failed.cancel_deadline_ms
+        draft = RequestDraft(failed.key, self._options.chain_id, cancels, deadline_ms, deadline_ms)
+        if failed.nonce == self._options.nonce and failed.request.draft is not None:
+            draft.number = (find_closing_number(failed.number) or 0) + 1
+        submission = make_submission(Request.from_draft(draft), None, failed.start_time)
+        submission.index, submission.has_outcome = failed.index, True
+        earlier = list(itertools.takewhile(lambda entry: entry.index < failed.index, self.waiting))
         self.waiting[submission] = None
         self._move_to_front([*earlier, submission])
         self.grant_capacity(submission)
@@ -224,13 +227,20 @@ class AccountQueue:
             return self._own_sessions[submission.signer]
         if not submission.number:
             return self._unordered if submission.payload.is_ordered else self._deposits_and_prices
+        closing_number = find_closing_number(submission.number)
         for session in self._active_sessions[-1:]:
             is_exported = not session.is_own and session is not self._unordered
             is_same = is_exported and (session.signer, session.nonce) == (submission.signer, submission.nonce)
-            if is_same and submission.number > session.last_number:
+            if isinstance(session, BatchSession):
+                is_ordered = session.closing_number == closing_number
+            else:
+                is_ordered = closing_number is None and submission.versions[-1].after >= session.last_cancel_number
+            if is_same and is_ordered and submission.number > session.last_number:
                 return session
-        if is_batch_nonce(submission.nonce):
-            return BatchSession(self._options, submission.signer, submission.nonce, self._resubmit_cancels)
+        if closing_number is not None:
+            return BatchSession(
+                self._options, submission.signer, submission.nonce, closing_number, self._resubmit_cancels
+            )
         return Session(self._options, submission.signer, submission.nonce)
 
     def _activate_session(self, session: Session, submission: Submission) -> None:
@@ -253,6 +263,9 @@ class AccountQueue:
         for session in self._active_sessions:
             # No substitute can decide an unordered request, so a CancelAll could wait until that expires.
             if session is own_session or (session is self._unordered and submission.payload.is_cancel_all()):
+                continue
+            last_number = find_closing_number(session.last_number) or session.last_number
+            if self._is_superseded(session.signer, session.nonce, last_number):
                 continue
             can_block: Callable[[Submission, int], bool] = Submission.can_take_effect
             if session.signer not in submission.payload.added_keys:
@@ -303,6 +316,11 @@ class AccountQueue:
             is_overdue = next(iter(self.waiting)) is self._overdue_submission
             if not is_overdue or cancel_all.signer in submission.payload.added_keys:
                 return False
+        # The cancel-all would supersede an exported request with a lower number in its session.
+        is_exported = submission.request.is_exported and submission.signer == cancel_all.signer
+        is_repeated = all(map(cancel_all.payload.repeats_cancel, submission.cancel_scopes))
+        if self._options.nonce is not None and is_exported and not is_repeated:
+            return False
         is_commutative = SCHEDULE not in submission.cancel_scopes and not _has_revocation(submission)
         return is_commutative or self._is_replaced(submission, cancel_all)
 

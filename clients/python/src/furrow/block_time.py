@@ -40,13 +40,8 @@ class BlockTimeSource:
         verifier: ProofVerifier,
         on_update: Callable[[Refused | None], None],
         on_failure: Callable[[str, Exception], None],
-        min_block_time_ms: int,
     ) -> None:
-        """`on_update` gets the outage that a node's status shows, if the block time is still not recent.
-
-        A block is verified as soon as one can have reached `min_block_time_ms`.
-        """
-        self._min_block_time_ms = min_block_time_ms
+        """`on_update` gets the outage that a node's status shows, if the block time is still not recent."""
         # No endpoint proves a recent block, but one that is behind the chain accepts requests.
         self.has_only_lagging_endpoints = False
         self._lagging_endpoints: set[str] = set()
@@ -62,12 +57,7 @@ class BlockTimeSource:
         return Clock(time.time_ns() // 1_000_000, self._verifier.highest_time_ms)
 
     def require_recent_time(self) -> None:
-        clock = self.read_clock()
-        if (
-            self._timer is None
-            or self._is_min_time_due(clock)
-            or not is_block_time_recent(clock, self._max_lifetime_ms)
-        ):
+        if self._timer is None or not is_block_time_recent(self.read_clock(), self._max_lifetime_ms):
             self._start_refresh()
 
     async def close(self) -> None:
@@ -77,12 +67,9 @@ class BlockTimeSource:
             self._task.cancel()
             await asyncio.gather(self._task, return_exceptions=True)
 
-    def _is_min_time_due(self, clock: Clock) -> bool:
-        return clock.block_time_ms < self._min_block_time_ms <= clock.local_time_ms
-
     def _is_refresh_due(self) -> bool:
         clock, max_age_ms = self.read_clock(), REFRESH_INTERVAL_SHARE * self._max_lifetime_ms / 2
-        return self._is_min_time_due(clock) or clock.local_time_ms - clock.block_time_ms > max_age_ms
+        return clock.local_time_ms - clock.block_time_ms > max_age_ms
 
     def _start_refresh(self) -> None:
         if self._timer is not None:

@@ -96,7 +96,10 @@ class Client:
         self._streams = StreamContext(self._transport, self._verifier, self._monitor, self._queries, block_times, pool)
         self._lifetimes = Lifetimes(self.genesis, self.settings)
         # Shared with BlockingClient; not part of the documented interface.
-        self.submitter = Submitter(self._transport, self._verifier, self._monitor, key, self._queries, self._lifetimes)
+        order_lifetime_ms = self._lifetimes.get_lifetime_ms(has_order=True)
+        self.submitter = Submitter(
+            self._transport, self._verifier, self._monitor, key, self._queries, order_lifetime_ms
+        )
         self._capacity = asyncio.Semaphore(self.settings.max_in_flight_requests)
         self._cancel_capacity = asyncio.Semaphore(self.settings.max_in_flight_requests)
         self.chain_id = self._verifier.chain_id
@@ -475,7 +478,9 @@ class Client:
 
     def _make_draft(self, actions: Sequence[Action], key: Key | None, expiry_ms: int | None) -> RequestDraft:
         expiries_ms = self._lifetimes.choose_expiries_ms(actions) if expiry_ms is None else (expiry_ms, expiry_ms)
-        return RequestDraft(key or self._get_key(), self.chain_id, actions, *expiries_ms)
+        draft = RequestDraft(key or self._get_key(), self.chain_id, actions, *expiries_ms)
+        draft.session_nonce = self.settings.session_nonce
+        return draft
 
     def _make_order_lookup(self, client_order_id: int, account_key: bytes | None) -> OrderLookup:
         _check_order_id("client_order_id", client_order_id)

@@ -9,6 +9,7 @@ from furrow.refusals import describe_failure, make_failure_error
 from furrow.request_connection import RequestConnectionPool
 from furrow.request_errors import OutcomeUnknownError
 from furrow.requests import Request
+from furrow.restart_barrier import RestartBarrier
 from furrow.results import RequestUpdate, Result, Retraction
 from furrow.submission import Submission
 from furrow.transport import Transport
@@ -32,6 +33,12 @@ def retract_pending_result(submission: Submission) -> None:
         submission.pending_block_id = None
 
 
+def _deliver_outcome(submission: Submission, outcome: Result | FurrowError) -> None:
+    for waiter in submission.waiters:
+        waiter.deliver_outcome(outcome)
+    submission.waiters.clear()
+
+
 @dataclass(slots=True)
 class _Watch:
     """Times are those of `time.monotonic`."""
@@ -42,11 +49,12 @@ class _Watch:
 
 
 class OutcomeTracker:
-    def __init__(self, transport: Transport, pool: RequestConnectionPool) -> None:
+    def __init__(self, transport: Transport, pool: RequestConnectionPool, barrier: RestartBarrier) -> None:
         self.submissions: dict[int, Submission] = {}  # Those without an outcome, by the `id` of their request.
         self.last_connection_failure = ""
         self._transport = transport
         self._pool = pool
+        self._barrier = barrier
         self._watches: dict[Submission, _Watch] = {}
 
     def add_submission(self, submission: Submission) -> None:
@@ -69,8 +77,13 @@ class OutcomeTracker:
             self._watches.pop(submission, None)
             retract_pending_result(submission)
             for waiter in submission.waiters:
-                waiter.deliver_outcome(outcome)
-            submission.waiters.clear()
+                waiter.release_capacity()
+            if isinstance(outcome, Result):
+                self._barrier.schedule_delivery(
+                    submission, outcome.time_ms, lambda: _deliver_outcome(submission, outcome)
+                )
+            else:
+                _deliver_outcome(submission, outcome)
         self._release_versions(submission)
 
     def report_unknown(self, submission: Submission, reason: str) -> None:

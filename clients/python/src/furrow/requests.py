@@ -13,12 +13,10 @@ from furrow.digests import REQUEST_DOMAIN, compute_digest
 from furrow.errors import FurrowError, InvalidInputError, ProtocolError, check_type
 from furrow.keys import KEY_BYTES, SIGNATURE_BYTES, Key
 from furrow.payload import EncodedActions, Payload
+from furrow.session_numbers import reserve_batch_numbers, reserve_number
 
 MAX_ACTIONS = 256
 MAX_REQUEST_BYTES = 16384
-# The nonce of a batch starts with this tag, which tells its requests from those of any other session.
-_BATCH_TAG = 0xBA7C11
-_BATCH_RANDOM_BIT_COUNT = 40
 _DIGEST_PREFIX_BYTES = 16
 _MAX_VARINT_BYTES = 10
 # Of all but the actions: two keys, four integers, two tags, the action count and the signature.
@@ -73,12 +71,8 @@ def sign_body(
 
 
 def draw_nonce() -> int:
-    """The highest bit is for the tag of a batch, and for those that gateways refuse in a request without a Sequence."""
+    """The highest bit is for the tags that gateways refuse in a request without a Sequence."""
     return secrets.randbits(63)
-
-
-def is_batch_nonce(nonce: int) -> bool:
-    return nonce >> _BATCH_RANDOM_BIT_COUNT == _BATCH_TAG
 
 
 def _check_u64(name: str, value: int) -> None:
@@ -89,7 +83,7 @@ def _check_u64(name: str, value: int) -> None:
 class RequestDraft:
     """A validated request without a session. Its cancels can be signed again until `cancel_expiry_ms`."""
 
-    __slots__ = ("cancel_expiry_ms", "chain_id", "expiry_ms", "key", "payload", "process_id")
+    __slots__ = ("cancel_expiry_ms", "chain_id", "expiry_ms", "key", "number", "payload", "process_id", "session_nonce")
 
     def __init__(
         self, key: Key, chain_id: bytes, actions: abc.Sequence[Action], expiry_ms: int, cancel_expiry_ms: int
@@ -103,6 +97,8 @@ class RequestDraft:
         self.key, self.chain_id, self.payload = key, chain_id, Payload(actions)
         self.expiry_ms, self.cancel_expiry_ms = expiry_ms, cancel_expiry_ms
         self.process_id = os.getpid()
+        self.session_nonce: int | None = None
+        self.number = 0  # In the session of `session_nonce`. Its submission or its export reserves it.
         if (size_bytes := len(self.payload.actions.data) + _MAX_ENVELOPE_BYTES) > MAX_REQUEST_BYTES:
             raise InvalidInputError(f"a signed request has at most {MAX_REQUEST_BYTES} bytes, got {size_bytes}")
 
@@ -110,6 +106,10 @@ class RequestDraft:
         """Two processes would sign it in different sessions, and both versions could execute."""
         if os.getpid() != self.process_id:
             raise InvalidInputError(f"the request belongs to process {self.process_id}; export it before a fork")
+
+    def reserve_number(self) -> int:
+        self.number = self.number or reserve_number()
+        return self.number
 
     def sign_payload(self, nonce: int, sequence: Sequence | None) -> SignedRequest:
         return sign_body(self.key, self.chain_id, self.payload.actions, self.expiry_ms, nonce, sequence)
@@ -119,8 +119,8 @@ class Request:
     """A request, which executes at most once however often it is submitted.
 
     One of `sign_actions` is signed by the client that submits it, possibly in several versions. Reading its id or its
-    bytes *exports* it: it gets no further version, and if it has none, one in a session of its own. The methods take no
-    lock, so any thread and any signal handler can call them. Only the properties are part of the documented interface.
+    bytes *exports* it: it gets no further version, and if it has none, one in a session of its own or in that of the
+    `session_nonce`. Any thread and any signal handler can call the methods. Only the properties are documented.
     """
 
     draft: RequestDraft | None = None
@@ -222,8 +222,10 @@ class Request:
     def _sign_if_unsigned(self) -> list[SignedRequest]:
         if self.draft is not None and not self.get_versions():
             self.draft.check_process()
-            sequence = Sequence(1, 0) if self.draft.payload.is_ordered else None
-            self.set_first_version(self.draft.sign_payload(draw_nonce(), sequence))
+            nonce, sequence = draw_nonce(), Sequence(1, 0) if self.draft.payload.is_ordered else None
+            if sequence and self.draft.session_nonce is not None:
+                nonce, sequence = self.draft.session_nonce, Sequence(self.draft.reserve_number(), 0)
+            self.set_first_version(self.draft.sign_payload(nonce, sequence))
         return self.get_versions()
 
     def _wait_for_first_version(self) -> None:
@@ -258,13 +260,14 @@ def check_request(request: Request, chain_id: bytes) -> None:
 
 
 def sign_drafts(drafts: list[RequestDraft]) -> list[Request]:
-    """Returns exported requests of one new session, each of which executes only after its predecessor."""
+    """Returns exported requests of one session, each of which executes only after its predecessor."""
     if not all(draft.payload.is_ordered for draft in drafts):
         raise InvalidInputError("a batch cannot have deposits or oracle prices, which are unordered")
-    nonce = _BATCH_TAG << _BATCH_RANDOM_BIT_COUNT | secrets.randbits(_BATCH_RANDOM_BIT_COUNT)
+    random_nonce, numbers = draw_nonce(), reserve_batch_numbers(len(drafts))
     requests = list(map(Request.from_draft, drafts))
-    for index, (request, draft) in enumerate(zip(requests, drafts, strict=True)):
-        request.set_first_version(draft.sign_payload(nonce, Sequence(index + 1, index)))
+    for request, draft, number, after in zip(requests, drafts, numbers, [0, *numbers], strict=False):
+        nonce = random_nonce if draft.session_nonce is None else draft.session_nonce
+        request.set_first_version(draft.sign_payload(nonce, Sequence(number, after)))
         request.is_exported = True
     return requests
 

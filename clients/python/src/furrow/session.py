@@ -41,11 +41,8 @@ class SessionOptions:
     min_lifetime_ms: int  # Gateways refuse a request that has less left.
     # A request that is not cancel-only waits for its predecessor, so that it cannot end the retries of an order.
     waits_for_predecessor: bool = False
-    # If it is set, the numbers are Unix times in microseconds, and so continue those of an earlier process.
+    # If it is set, the drafts reserve their numbers, which continue those of an earlier process.
     nonce: int | None = None
-    # No number ends an earlier process's requests in other sessions, so requests wait until those have expired.
-    min_block_time_ms: int = 0
-    max_cancel_lifetime_ms: int | None = None  # Of one version. It lowers the limit of CANCEL_LIFETIME_SHARE.
 
 
 class _Predecessors:
@@ -92,8 +89,9 @@ class Session:
             nonce = draw_nonce() if options.nonce is None else options.nonce
         self.nonce = nonce
         self.last_number = 0
+        self.last_cancel_number = 0
         self._max_deadline_ms = 0
-        self._proven_number = 0  # The highest with a receipt.
+        self.proven_number = 0  # The highest with a receipt.
         # Those of which a version can still execute, in the order of submission.
         self.submissions: OrderedDict[Submission, None] = OrderedDict()
         self.is_closing = False
@@ -109,7 +107,7 @@ class Session:
 
     def sign_submission(self, submission: Submission, clock: Clock) -> bool:
         """Gives `submission` the next number. Returns False if it was signed elsewhere meanwhile."""
-        min_number = 0 if self._options.nonce is None else 1000 * clock.local_time_ms
+        min_number = submission.request.draft.number if submission.request.draft else 0
         submission.nonce, submission.number = self.nonce, max(self.last_number + 1, min_number)
         submission.deadline_ms = self._max_deadline_ms = self._compute_deadline_ms(submission, clock)
         submission.expiry_ms = min(submission.expiry_ms, submission.deadline_ms)
@@ -126,6 +124,8 @@ class Session:
         """`submission` is signed, with a number above `last_number` or with none."""
         self.submissions[submission], submission.session = None, self
         self.last_number, self.is_closing = submission.number, False
+        if submission.cancel_scopes:
+            self.last_cancel_number = submission.number
         if not self.is_own:
             self._set_exported_deadlines(submission, clock)
         if submission.is_abandoned:
@@ -176,7 +176,7 @@ class Session:
             self.submissions.pop(executed, None)
             executed.remove_from_queue("")
             return []
-        self._proven_number = max(self._proven_number, executed.number)
+        self.proven_number = max(self.proven_number, executed.number)
         while self.submissions and (submission := next(iter(self.submissions))).number <= executed.number:
             del self.submissions[submission]
             self._predecessors.remove_oldest_request(submission)
@@ -269,7 +269,7 @@ class Session:
         if submission.key is None or not submission.number or not self._is_renewable(submission):
             return
         after = self._choose_after(submission, actions)
-        is_after_obsolete = version.after > max(after, self._proven_number) and not version.holders
+        is_after_obsolete = version.after > max(after, self.proven_number) and not version.holders
         if is_usable and not needs_new_bytes and not is_after_obsolete:
             return
         expiry_ms = self._choose_expiry_ms(submission, actions, clock)
@@ -294,7 +294,7 @@ class Session:
             return min(submission.deadline_ms, submission.cancel_deadline_ms)
         limit_ms = submission.deadline_ms if actions is NO_ACTIONS else submission.cancel_deadline_ms
         lifetime_ms = int(CANCEL_LIFETIME_SHARE * self._options.max_lifetime_ms)
-        return min(limit_ms, max(clock) + min(lifetime_ms, self._options.max_cancel_lifetime_ms or lifetime_ms))
+        return min(limit_ms, max(clock) + lifetime_ms)
 
     def _sign_actions(
         self, submission: Submission, actions: EncodedActions, expiry_ms: int, after: int

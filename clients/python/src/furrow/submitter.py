@@ -11,13 +11,13 @@ from furrow.answers import AnswerHandler
 from furrow.block_time import BlockTimeSource
 from furrow.errors import ConfigurationError
 from furrow.keys import Key
-from furrow.lifetimes import Lifetimes
 from furrow.monitor import ChainMonitor
 from furrow.outcomes import OutcomeTracker
 from furrow.proofs import ProofVerifier
 from furrow.queries import QueryRunner
 from furrow.request_connection import RequestConnectionPool
 from furrow.requests import Request
+from furrow.restart_barrier import RestartBarrier
 from furrow.results import Refused
 from furrow.session import SessionOptions
 from furrow.submission import Submission, make_submission
@@ -40,7 +40,7 @@ class Submitter:
         monitor: ChainMonitor,
         key: Key | None,
         queries: QueryRunner,
-        lifetimes: Lifetimes,
+        order_lifetime_ms: int,
     ) -> None:
         genesis, settings = transport.genesis, transport.settings
         self._transport = transport
@@ -52,18 +52,15 @@ class Submitter:
             min_lifetime_ms=genesis.block_interval_ms,
             waits_for_predecessor=settings.retry_refused_orders,
             nonce=settings.session_nonce,
-            min_block_time_ms=lifetimes.start_time_ms,
-            max_cancel_lifetime_ms=lifetimes.restart_wait_ms or None,
         )
         # By account key. An account has a sender while it has queued requests.
         self._senders: dict[bytes, AccountSender] = {}
         self._idle_queues: OrderedDict[bytes, AccountQueue] = OrderedDict()
         self._pool = RequestConnectionPool(transport, self._handle_frame, self._handle_connection_failure)
-        self._outcomes = OutcomeTracker(transport, self._pool)
+        self._barrier = RestartBarrier(queries, order_lifetime_ms)
+        self._outcomes = OutcomeTracker(transport, self._pool, self._barrier)
         self._answers = AnswerHandler(transport, verifier, monitor, self._pool, self._outcomes, self._senders)
-        self._block_time = BlockTimeSource(
-            transport, verifier, self._handle_block_time, self._record_failure, lifetimes.start_time_ms
-        )
+        self._block_time = BlockTimeSource(transport, verifier, self._handle_block_time, self._record_failure)
         self._void_cancels = VoidCancelChecker(queries, self._handle_void_cancels)
         self._timer: asyncio.TimerHandle | None = None
         self._scan_time = 0.0
@@ -114,7 +111,9 @@ class Submitter:
         self._remove_versions()
         if self._timer is not None:
             self._timer.cancel()
-        await asyncio.gather(self._pool.close(), self._block_time.close(), self._void_cancels.close())
+        await asyncio.gather(
+            self._pool.close(), self._block_time.close(), self._void_cancels.close(), self._barrier.close()
+        )
 
     def _remove_versions(self) -> None:
         for version in list(self._pool.versions.values()):

@@ -1,6 +1,7 @@
 """Removes the stalled cancels that can change nothing, so that later requests do not wait for their allowance."""
 
 import asyncio
+import time
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -40,6 +41,12 @@ def remove_void_cancels(submissions: list[Submission], open_scopes: set[CancelSc
         submission.remove_void_cancels(void_scopes.__contains__, VOID_REASON)
 
 
+def select_earlier_submissions(submissions: list[Submission], time_ms: int) -> list[Submission]:
+    """Returns those from before the Unix time `time_ms`. An older state can lack an order that the caller knew of."""
+    max_start_time = time.monotonic() + time_ms / 1000 - time.time()
+    return [entry for entry in submissions if entry.start_time <= max_start_time]
+
+
 class VoidCancelChecker:
     """Runs at most one query for each account, and one in each CHECK_INTERVAL_S."""
 
@@ -64,8 +71,11 @@ class VoidCancelChecker:
         try:
             with suppress(FurrowError):  # The next refusal starts another check.
                 query = AccountQuery(account_key, True)
-                scopes = await self._queries.fetch_state(query, lambda state: read_open_scopes(state, account_key))
-                remove_void_cancels(submissions, scopes)
+                time_ms, scopes = await self._queries.fetch_state(
+                    query, lambda state: (state.time_ms, read_open_scopes(state, account_key))
+                )
+                skew_ms = self._queries.transport.genesis.max_clock_skew_ms
+                remove_void_cancels(select_earlier_submissions(submissions, time_ms - skew_ms), scopes)
                 self._on_check(account_key)
             await asyncio.sleep(CHECK_INTERVAL_S)
         finally:
