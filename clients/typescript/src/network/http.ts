@@ -9,8 +9,8 @@ const MAX_RESPONSE_BYTES = 64 << 20;
 const MAX_JSON_VALUE_COUNT = 1 << 22;
 const JSON_SEPARATORS = new TextEncoder().encode(",[{");
 
-/** The requests that use one of these signals call its listener for each part of a body. */
-export const chunkListeners = new WeakMap<AbortSignal, () => void>();
+/** The requests that use one of these signals call its listener with the size of each part of a body. */
+export const chunkListeners = new WeakMap<AbortSignal, (byteCount: number) => void>();
 
 export type Parameters = Record<string, string | number | bigint | boolean | undefined>;
 
@@ -55,12 +55,12 @@ function parseBody<S extends Shape>(shape: S, body: Uint8Array): Parsed<S> {
   return convertJson(shape, parseJsonText(new TextDecoder().decode(body)));
 }
 
-async function readBody(response: Response, onChunk: (() => void) | undefined): Promise<Uint8Array> {
+async function readBody(response: Response, onChunk: ((byteCount: number) => void) | undefined): Promise<Uint8Array> {
   const reader = response.body?.getReader();
   const writer = new ByteWriter();
   let byteCount = 0;
   for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
-    onChunk?.();
+    onChunk?.(chunk.value.length);
     byteCount += chunk.value.length;
     if (byteCount > MAX_RESPONSE_BYTES) throw new ProtocolError(`the response exceeds ${MAX_RESPONSE_BYTES} bytes`);
     writer.writeBytes(chunk.value);

@@ -39,21 +39,25 @@ test("no further endpoint is asked while an answer arrives", async (context) => 
   const url = await startServer(context, (_, response) => responses.push(response));
   const endpoints = makeEndpoints(context, [`${url}/0`, `${url}/1`], { queryTimeoutMs: 1e6, failoverTimeoutMs: 1e6 });
   context.mock.timers.enable({ apis: ["setInterval"] });
-  let chunkCount = 0;
+  const chunk = Buffer.alloc(8192);
+  let receivedBytes = 0;
   const attempt = context.mock.fn((endpoint, signal) => {
     const recordChunk = chunkListeners.get(signal);
-    chunkListeners.set(signal, () => recordChunk(chunkCount++));
+    chunkListeners.set(signal, (byteCount) => {
+      receivedBytes += byteCount;
+      recordChunk(byteCount);
+    });
     return fetchBytes(endpoint, signal);
   });
   const answer = endpoints.runHedged(attempt);
   for (let index = 0; index < 4; index++) {
     while (responses.length === 0) await setImmediate();
-    responses[0].write("a");
-    while (chunkCount <= index) await setImmediate();
+    responses[0].write(chunk);
+    while (receivedBytes < (index + 1) * chunk.length) await setImmediate();
     context.mock.timers.tick(RETRY_DELAY_MS);
   }
   responses[0].end();
-  assert.deepEqual([(await answer).length, attempt.mock.callCount()], [4, 1]);
+  assert.deepEqual([(await answer).length, attempt.mock.callCount()], [4 * chunk.length, 1]);
 });
 
 test("a stream returns to an archive that has failed after an update", async (context) => {
