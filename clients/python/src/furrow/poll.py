@@ -18,6 +18,8 @@ QUERY_ROUND_TRIP_COUNT = 4
 INITIAL_RETRY_DELAY_S = 0.01
 # A claim stays unconfirmed if the endpoints differ or fail in this many rounds.
 MAX_CONFIRMATION_ROUND_COUNT = 4
+# A slower answer does not fill the link, so copies would not slow it down.
+MIN_DOWNLOAD_BYTES_PER_S = 16_000
 
 T = TypeVar("T")
 U = TypeVar("U")
@@ -60,6 +62,7 @@ class Poll(Generic[T]):
         self._timeout_counts: Counter[str] = Counter()
         self._tasks: dict[asyncio.Task[None], str] = {}
         self._overdue_endpoints: set[str] = set()
+        self._attempt_starts: dict[str, tuple[float, int]] = {}  # The time, and `received_bytes` at that time.
 
     async def find_answers(self) -> list[Answer[T]]:
         """Returns a proven answer, or answers with equal claims. Retries until it is cancelled, if a retry can help."""
@@ -127,20 +130,30 @@ class Poll(Generic[T]):
         self._remove_finished_tasks()
         endpoints = deque(endpoint for endpoint in ranking.endpoints if endpoint not in overdue_endpoints)
         timeout_s = self._transport.get_response_timeout_s(ranking.endpoints[0], QUERY_ROUND_TRIP_COUNT)
+        max_timeout_s = self._transport.settings.failover_timeout_s / 2
         while (missing_count := self._count_missing_answers()) > 0:
             while endpoints and len(tasks) < missing_count + len(self._errors) + 2 * len(overdue_endpoints):
                 endpoint = endpoints.popleft()
                 tasks[asyncio.create_task(self._ask_endpoint(endpoint))] = endpoint
+                self._attempt_starts[endpoint] = time.monotonic(), self._transport.received_bytes[endpoint]
             if len(tasks) == len(overdue_endpoints):
                 return
             wait_s = self._node_wait_s + timeout_s
             if not (await asyncio.wait(tasks, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED))[0]:
-                # Further downloads would slow down one that is in progress.
-                is_late = timeout_s > self._transport.settings.failover_timeout_s / 2
-                download_counts = self._transport.download_counts
-                overdue_endpoints.update(entry for entry in tasks.values() if is_late or not download_counts[entry])
-                timeout_s *= 2
+                # Further downloads would slow down one that is in progress, unless that is too slow to fill the link.
+                is_late, asked_endpoints = timeout_s > max_timeout_s, tasks.values()
+                downloading_endpoints = {entry for entry in asked_endpoints if self._transport.download_counts[entry]}
+                slow_endpoints = set(filter(self._is_below_min_rate, downloading_endpoints))
+                fast_endpoints = set() if is_late else downloading_endpoints - slow_endpoints
+                overdue_endpoints.update(entry for entry in asked_endpoints if entry not in fast_endpoints)
+                if not is_late and len(slow_endpoints) < len(tasks):
+                    timeout_s *= 2
             self._remove_finished_tasks()
+
+    def _is_below_min_rate(self, endpoint: str) -> bool:
+        start_time, start_bytes = self._attempt_starts[endpoint]
+        byte_count = self._transport.received_bytes[endpoint] - start_bytes
+        return byte_count < MIN_DOWNLOAD_BYTES_PER_S * (time.monotonic() - start_time)
 
     def _remove_finished_tasks(self) -> None:
         for task in [task for task in self._tasks if task.done()]:

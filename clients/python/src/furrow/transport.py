@@ -121,10 +121,10 @@ async def _record_new_connection(_session: object, context: Any, _parameters: ob
         context.trace_request_ctx["is_new_connection"] = True
 
 
-async def _read_body(response: aiohttp.ClientResponse, max_bytes: int, on_chunk: Callable[[], None]) -> bytearray:
+async def _read_body(response: aiohttp.ClientResponse, max_bytes: int, on_chunk: Callable[[int], None]) -> bytearray:
     body = bytearray()
     async for chunk in response.content.iter_any():
-        on_chunk()
+        on_chunk(len(chunk))
         body += chunk
         if max(len(body), response.content_length or 0) > max_bytes:
             raise SizeLimitError(f"the response to {response.url.path} exceeds {max_bytes} bytes")
@@ -171,6 +171,7 @@ class Transport:
         self.size_scale = LimitScale(min(self.confirmation_count, max(2, len(endpoints))))
         self.list_length_scale = LimitScale(self.agreement_count)  # Of MAX_LIST_LENGTH.
         self.download_counts: Counter[str] = Counter()  # Of the answers that are arriving, by endpoint.
+        self.received_bytes: Counter[str] = Counter()  # Of all HTTP responses, by endpoint.
         self.is_closed = False
         self.execute_log_call: Callable[[Callable[[], None]], None] = operator.call
         self._loop: asyncio.AbstractEventLoop | None = None
@@ -344,7 +345,8 @@ class Transport:
     ) -> tuple[int, bytearray, bool]:
         """Returns the HTTP status, the body and whether the connection is new."""
 
-        def extend_timeout() -> None:
+        def record_chunk(byte_count: int) -> None:
+            self.received_bytes[endpoint] += byte_count
             if silence_timeout_s is not None:
                 timeout.reschedule(asyncio.get_running_loop().time() + silence_timeout_s)
 
@@ -355,7 +357,7 @@ class Transport:
                 self._get_session().get(endpoint + path, trace_request_ctx=trace) as response,
             ):
                 with self.track_download(endpoint):
-                    body = await _read_body(response, max_bytes, extend_timeout)
+                    body = await _read_body(response, max_bytes, record_chunk)
         return response.status, body, trace["is_new_connection"]
 
     def _get_session(self) -> aiohttp.ClientSession:

@@ -14,6 +14,10 @@ import { chunkListeners, RefusalError } from "./http.js";
 /** The minimum interval between two attempts at one endpoint, and the wait before further endpoints are asked. */
 export const RETRY_DELAY_MS = 250;
 const MAX_DESCRIBED_FAILURES = 4;
+/** An answer that gets fewer bytes in RETRY_DELAY_MS does not fill the link, so copies would not slow it down. */
+const MIN_RECEIVED_BYTES = 4000;
+/** Arriving answers delay further attempts only in this fraction of `queryTimeoutMs`, because false ones can be endless. */
+const RECEIVING_FRACTION = 0.2;
 
 function normalizeEndpoint(endpoint: string): string {
   const url = URL.canParse(endpoint) ? new URL(endpoint) : null;
@@ -108,13 +112,14 @@ export class Endpoints {
     const [failedUrls, urlsWithoutHistory] = [new Set<string>(), new Set<string>()];
     const deadlineMs = performance.now() + queryTimeoutMs;
     let concurrency = 1;
-    let isReceiving = false;
+    let receivedBytes = 0;
+    let elapsedMs = 0;
     let receivingMs = 0;
     let resolveResult: (result: T) => void;
 
     const runAttempt = async (url: string) => {
       const controller = new AbortController();
-      chunkListeners.set(controller.signal, () => (isReceiving = true));
+      chunkListeners.set(controller.signal, (byteCount) => (receivedBytes += byteCount));
       const attemptCount = attemptCounts.get(url) ?? 0;
       attemptCounts.set(url, attemptCount + 1);
       // A large answer on a slow link needs a longer timeout.
@@ -132,7 +137,7 @@ export class Endpoints {
         controller.abort(error);
         if (scope.signal.aborted) return;
         running.delete(url);
-        isReceiving &&= running.size > 0;
+        if (running.size === 0) receivedBytes = 0;
         recentlyFailed.add(url);
         this.recordFailure(url, error);
         failedUrls.add(url);
@@ -149,11 +154,13 @@ export class Endpoints {
     };
     const timer = setInterval(() => {
       receivingMs += RETRY_DELAY_MS;
+      elapsedMs += RETRY_DELAY_MS;
+      const isReceiving = receivedBytes >= MIN_RECEIVED_BYTES && elapsedMs <= RECEIVING_FRACTION * queryTimeoutMs;
       if (!isReceiving || receivingMs >= (concurrency * failoverTimeoutMs) / 2) {
         concurrency = Math.min(2 * concurrency, this.urls.length);
         receivingMs = 0;
       }
-      isReceiving = false;
+      receivedBytes = 0;
       recentlyFailed.clear();
       for (const entry of running.values()) {
         if (performance.now() > entry.deadlineMs) entry.controller.abort(new UnavailableError("timeout of the answer"));

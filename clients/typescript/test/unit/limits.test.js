@@ -60,6 +60,29 @@ test("no further endpoint is asked while an answer arrives", async (context) => 
   assert.deepEqual([(await answer).length, attempt.mock.callCount()], [4 * chunk.length, 1]);
 });
 
+for (const [bytesPerTick, maxTickCount] of [
+  [1, 6],
+  [1 << 20, 30],
+]) {
+  test(`33 endless answers of ${bytesPerTick} bytes a tick delay a query by at most ${maxTickCount} ticks`, async (context) => {
+    const urls = Array.from({ length: 34 }, (_, index) => `http://localhost/${index}`);
+    const endpoints = makeEndpoints(context, urls, { queryTimeoutMs: 30_000, failoverTimeoutMs: 3000 });
+    context.mock.method(performance, "now", () => 0);
+    context.mock.timers.enable({ apis: ["setInterval"] });
+    const signals = [];
+    const answer = endpoints.runHedged((url, signal) => {
+      signals.push(signal);
+      return url === urls.at(-1) ? Promise.resolve(url) : new Promise(() => {});
+    });
+    for (let tickCount = 0; signals.length < urls.length; tickCount++) {
+      assert.ok(tickCount < maxTickCount);
+      for (const signal of signals) chunkListeners.get(signal)(bytesPerTick);
+      context.mock.timers.tick(RETRY_DELAY_MS);
+    }
+    assert.equal(await answer, urls.at(-1));
+  });
+}
+
 test("a stream returns to an archive that has failed after an update", async (context) => {
   const url = await startServer(context, (_, response) => response.end());
   const urls = [0, 1, 2, 3].map((index) => `${url}/${index}`);
