@@ -1,6 +1,7 @@
 """No client takes a proof as current that is old once it is complete, or below a height that it has verified."""
 
 import asyncio
+import dataclasses
 import time
 
 import pytest
@@ -8,12 +9,11 @@ from aiohttp import web
 
 import furrow
 from account_readers import CLIENT_NAMES, AccountReader, ByteProxy, build_typescript_library
-from localnet import TIMEOUT_S
 from python_client_support import list_endpoints
 
 ORDER_COUNT = 1088  # Each is on a page of its own, so their proof has two parts.
 ORDERS_PER_PAGE = 4
-MAX_AGE_MS = 1000
+MAX_AGE_MS = 2000
 
 
 @pytest.fixture(scope="module")
@@ -33,18 +33,68 @@ def large_account_reader(shared_localnet, tmp_path_factory):
     return AccountReader(shared_localnet, key_file, build_typescript_library(tmp_path_factory.mktemp("typescript")))
 
 
-@pytest.mark.parametrize("client_name", CLIENT_NAMES)
-def test_proof_whose_last_part_is_late_is_not_current(large_account_reader, client_name):
-    delay_s = 2.5  # Above MAX_AGE_MS plus 1 ms for each order.
+def read_with_late_part(reader, client_name, change_account):
+    """Returns the verified height, and the height of each proof whose part was delayed."""
+    delayed_heights = []
 
     async def delay_further_parts(request):
         if int(request.query.get("part_index", 0)) > 0:
-            await asyncio.sleep(delay_s)
+            delayed_heights.append(int(request.query["known_height"]))
+            await asyncio.gather(asyncio.to_thread(change_account), asyncio.sleep(reader.max_age_ms / 1000 + 0.1))
 
-    large_account_reader.max_age_ms, large_account_reader.timeout_s = MAX_AGE_MS, 4
-    assert large_account_reader.read_height(client_name, ByteProxy(delay_further_parts)) is None
-    large_account_reader.max_age_ms, large_account_reader.timeout_s = 60_000, TIMEOUT_S / 2
-    assert large_account_reader.read_height(client_name, ByteProxy(delay_further_parts)) is not None
+    height = reader.read_height(client_name, ByteProxy(delay_further_parts))
+    return height, delayed_heights
+
+
+@pytest.mark.parametrize("client_name", CLIENT_NAMES)
+def test_proof_whose_last_part_is_late_is_not_current(large_account_reader, client_name):
+    """The delay exceeds the limit by less than 1 ms for each order."""
+    reader = dataclasses.replace(large_account_reader, max_age_ms=MAX_AGE_MS, timeout_s=5)
+    localnet, key = reader.localnet, furrow.load_key(reader.key_file)
+    settings = furrow.Settings(order_lifetime_s=25)
+    with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key, settings) as client:
+
+        def place_order():
+            result = client.execute_actions(client.get_market(0).make_order("buy", "990", "0.1"))
+            localnet.wait_until_ready(result.raise_for_rejection().height)
+
+        height, delayed_heights = read_with_late_part(reader, client_name, place_order)
+    assert height is None
+    assert delayed_heights
+
+
+@pytest.mark.parametrize("client_name", CLIENT_NAMES)
+def test_late_orders_of_an_unchanged_account_are_current(large_account_reader, client_name):
+    reader = dataclasses.replace(large_account_reader, max_age_ms=2 * MAX_AGE_MS)
+    height, delayed_heights = read_with_late_part(reader, client_name, lambda: None)
+    assert delayed_heights
+    assert height > delayed_heights[0]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=furrow.UnavailableError,
+    reason="no smaller proof shows that an account's positions and prices are still current",
+)
+def test_account_whose_download_exceeds_the_age_limit_is_verified(large_account_reader):
+    localnet, key = large_account_reader.localnet, furrow.load_key(large_account_reader.key_file)
+
+    async def delay_proof(request):
+        if not request.path.startswith("/v1/proofs/accounts/"):
+            return None
+        document = localnet.validators[0].fetch_json(request.path_qs)
+        await asyncio.sleep(0.6)
+        return web.json_response(document)
+
+    async def fetch_account():
+        proxy, settings = ByteProxy(delay_proof), furrow.Settings(max_state_age_s=0.5, query_timeout_s=2)
+        async with (
+            proxy.serve_upstream(list_endpoints(localnet)[0]),
+            furrow.Client([proxy.url], localnet.genesis_file, key, settings) as client,
+        ):
+            return await client.fetch_account()
+
+    assert asyncio.run(fetch_account()).is_verified
 
 
 def test_command_returns_the_isolated_margin_despite_a_cached_proof(shared_localnet, key_file, key, start_proxy):

@@ -15,8 +15,6 @@ using enum QueryError::Kind;
 
 // A new process has no verified height to pass as `min_height`.
 constexpr std::string_view kLatestParameters = "latest=true&allow_stalled=true";
-// The download of an account's open orders may exceed the maximum age by this much for each of them.
-constexpr UnixTimeMs kOrderDownloadTimeMs = 1;
 constexpr Duration kFurtherPartsTimeout = std::chrono::minutes{2};
 
 // Parameters can be appended to the result.
@@ -105,10 +103,24 @@ class ProofQuery {
   [[nodiscard]] UnixTimeMs compute_clock_distance_ms(const VerifiedAnswer& verified) const {
     const UnixTimeMs now_ms = read_clocks().unix_ms;
     const UnixTimeMs block_time_ms = verified.header.time_ms;
-    if (block_time_ms > now_ms) return block_time_ms - now_ms;
-    const auto* const account = std::get_if<exchange::AccountAnswer>(&verified.answer);
-    const UnixTimeMs download_time_ms = account == nullptr ? 0 : kOrderDownloadTimeMs * account->orders.size();
-    return std::max({start_time_ms_, now_ms - download_time_ms, block_time_ms}) - block_time_ms;
+    return std::max(now_ms, block_time_ms) - std::min(now_ms, block_time_ms);
+  }
+
+  // Many orders take long to download. They are still current if the account has had no event since.
+  [[nodiscard]] VerifiedAnswer advance_orders(VerifiedAnswer verified, const std::stop_token& stop_token) const {
+    auto* const answer = std::get_if<exchange::AccountAnswer>(&verified.answer);
+    if (answer == nullptr || !answer->account || answer->orders.empty() ||
+        compute_clock_distance_ms(verified) <= max_age_ms_)
+      return verified;
+    const exchange::StateQuery account_query =
+        exchange::AccountQuery{std::get<exchange::AccountQuery>(query_).key, false};
+    Response later =
+        ProofQuery{finality_verifier_, {}, account_query, max_age_ms_}.download_answer(verified.endpoint, stop_token);
+    if (!later || !*later) return verified;
+    auto& later_answer = std::get<exchange::AccountAnswer>((*later)->answer);
+    if (!later_answer.account || later_answer.account->last_sequence != answer->account->last_sequence) return verified;
+    later_answer.orders = std::move(answer->orders);
+    return **std::move(later);
   }
 
   // Runs on several threads at once.
@@ -133,7 +145,7 @@ class ProofQuery {
     if (download) {
       auto answer = finish_download(*download, stop_token);
       if (!answer) return answer.error();
-      return VerifiedAnswer{endpoint, download->header, *std::move(answer)};
+      return advance_orders({endpoint, download->header, *std::move(answer)}, stop_token);
     }
     if (const auto mismatch = find_chain_mismatch(chain_, endpoint, stop_token); mismatch && *mismatch)
       return QueryError{unavailable, **mismatch};
@@ -196,7 +208,6 @@ class ProofQuery {
   std::string path_ = format_proof_path(query_);
   std::vector<Endpoint> endpoints_;
   Height min_height_ = finality_verifier_.find_highest_proven_header().value_or(ExecutionHeader{}).height;
-  UnixTimeMs start_time_ms_ = read_clocks().unix_ms;
   QueryError error_;
 };
 

@@ -75,9 +75,11 @@ class ProvenState:
         account_id = self.find_account_id(key)
         return 0 if account_id is None else tables.ACCOUNTS.read_record(self._pages, account_id).last_sequence
 
-    def count_open_orders(self, key: bytes) -> int:
-        account_id = self.find_account_id(key)
-        return 0 if account_id is None else tables.ACCOUNTS.read_record(self._pages, account_id).order_count
+    def advance_orders(self, key: bytes, later_state: "ProvenState") -> bool:
+        """Takes the block of `later_state` if the account has had no event until then. Only its orders stay valid."""
+        if is_unchanged := later_state.read_last_sequence(key) == self.read_last_sequence(key):
+            self.height, self.time_ms = later_state.height, later_state.time_ms
+        return is_unchanged
 
     def read_last_event_height(self, kind: MarketStreamKind, market: int | None) -> int:
         """Returns the height of the latest block with an event of the stream, or an upper bound up to the upgrade."""

@@ -26,8 +26,6 @@ MAX_CONCURRENT_REQUESTS = 256
 MAX_CAPACITY_HOLD_S = 2.0
 # Besides a block interval, a node needs this long for the next copy of a book, or to poll its peers for their height.
 NODE_WAIT_S = 0.3
-# The download of an account's open orders may exceed `max_state_age_s` by this much for each of them.
-ORDER_DOWNLOAD_TIME_S = 0.001
 # The node first asks a quorum whether it lacks a commit, unless the chain has halted.
 _LATEST_PARAMETERS = {"latest": "true", "allow_stalled": "true"}
 _LATEST_FINALITY_PATH = f"/v1/finality?{urlencode(_LATEST_PARAMETERS)}"
@@ -178,10 +176,18 @@ class QueryRunner:
         content = state.read_book_header(query.market) if isinstance(query, records.BookQuery) else state
         if content.height < min_height:
             raise ProofError(f"the proof is of height {content.height}, below min_height {min_height}")
-        download_time_s = 0.0
-        if isinstance(query, records.AccountQuery) and query.include_orders:
-            download_time_s = ORDER_DOWNLOAD_TIME_S * state.count_open_orders(query.key)
-        return state, self._is_recent(content.time_ms, max(start_time, time.time() - download_time_s))
+        if self._is_recent(content.time_ms, time.time()):
+            return state, True
+        if (
+            not isinstance(query, records.AccountQuery)
+            or not query.include_orders
+            or not self._is_recent(content.time_ms, start_time)
+        ):
+            return state, False
+        # Many orders take long to download. They are still current if the account has had no event since.
+        account_query = records.AccountQuery(query.key, False)
+        later_state, is_recent = await self._fetch_proof(endpoint, timeout_s, account_query, state.height, False)
+        return state, is_recent and state.advance_orders(query.key, later_state)
 
     async def _fetch_parts(
         self, endpoint: str, timeout_s: float, query: StateQuery, min_height: int, is_latest: bool

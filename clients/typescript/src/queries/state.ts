@@ -9,8 +9,6 @@ import { fetchBytes, formatUrl, type Parameters } from "../network/http.js";
 import { ProvenState } from "../state/proven-state.js";
 
 const MAX_PART_COUNT = 8192;
-/** The download of an account's open orders may exceed `maxProofAgeMs` by this much for each of them. */
-const ORDER_DOWNLOAD_TIME_MS = 1;
 
 export type Query = AccountQuery | BookQuery | MarketQuery | TotalsQuery;
 
@@ -43,8 +41,8 @@ export async function fetchStateFrom(
 ): Promise<ProvenState> {
   const startMs = Date.now();
   const frame = await fetchFrame(url, query, parameters, signal);
-  const state = await ProvenState.verifyFrame(endpoints.verifier, frame, url);
-  const content = query.type === "book" ? state.readBook(query.market) : state.block;
+  let state = await ProvenState.verifyFrame(endpoints.verifier, frame, url);
+  let content = query.type === "book" ? state.readBook(query.market) : state.block;
   endpoints.checkFreshness(content, startMs, parameters.min_height);
   const { partCount } = frame.proof;
   if (partCount > MAX_PART_COUNT) throw new ProofError(`partCount ${partCount} exceeds ${MAX_PART_COUNT}`);
@@ -52,8 +50,20 @@ export async function fetchStateFrom(
     const part = await fetchFrame(url, query, { known_height: state.block.height, part_index: partIndex }, signal);
     state.pages.addPages(part.proof.multiproof);
   }
-  const orderCount = query.type === "account" && query.includeOrders ? state.countOpenOrders(query.key) : 0;
-  endpoints.checkFreshness(content, Date.now() - ORDER_DOWNLOAD_TIME_MS * orderCount);
+  // Many orders take long to download. They are still current if the account has had no event since.
+  if (query.type === "account" && query.includeOrders && !endpoints.isCurrent(content, Date.now())) {
+    const laterParameters = { min_height: content.height, latest: false };
+    const laterState = await fetchStateFrom(
+      endpoints,
+      url,
+      { ...query, includeOrders: false },
+      laterParameters,
+      signal,
+    );
+    state = state.advanceOrders(query.key, laterState);
+    content = state.block;
+  }
+  endpoints.checkFreshness(content, Date.now());
   endpoints.checkLocalClock(content);
   return state;
 }

@@ -74,9 +74,10 @@ export class ProvenState {
     return id === null ? 0n : this.pages.readRow("accounts", id).lastSequence;
   }
 
-  countOpenOrders(owner: Uint8Array): number {
-    const id = this.findAccountId(owner);
-    return id === null ? 0 : this.pages.readRow("accounts", id).orderCount;
+  /** Returns this state with the block of `laterState`, if the account has had no event until then. Only its orders stay valid. */
+  advanceOrders(owner: Uint8Array, laterState: ProvenState): ProvenState {
+    const isUnchanged = laterState.readLastSequence(owner) === this.readLastSequence(owner);
+    return isUnchanged ? new ProvenState(this.genesis, laterState.block, this.pages) : this;
   }
 
   /** Returns the height of the latest block with an event of the stream. A `market` of null selects all markets. */
