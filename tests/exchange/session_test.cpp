@@ -272,6 +272,22 @@ TEST_F(SessionTest, NewRecordsCostMoreBeyondAQuarterOfTheTableAndAFullTableSkips
   EXPECT_TRUE(execute_alone(request));
 }
 
+TEST_F(SessionTest, FullTableLeavesATradersCancelFinal) {
+  config_.limits.max_sessions = 8;
+  start_with_dollars({1'000, 1'000});
+  block_interval_ms_ = 0;
+  for (std::uint64_t nonce = 0; nonce < 20; ++nonce) {
+    add_request(1, {Sequence{1}});
+    block_.requests.back().nonce = nonce;
+  }
+  ASSERT_EQ(select_events<SessionAdvanced>(execute_block()).size(), config_.limits.max_sessions);
+  for (const std::uint64_t nonce : {0, 1}) {
+    EXPECT_TRUE(execute_alone(make_request({2}, {CancelOrder{{1}}}, nonce)));
+    EXPECT_FALSE(execute_alone(make_request({1}, {make_bid(1)}, nonce)));
+  }
+  EXPECT_TRUE(check_request(make_request({1}, {}, 2)).is_session_table_full);
+}
+
 // The limits are a thousandth of their defaults. Each account withdraws its $1, and then opens all the sessions it can.
 TEST_F(SessionTest, EmptyAccountsLeaveAQuarterOfTheTableToFundedOnes) {
   constexpr std::uint32_t kAccountCount = 1'600;
