@@ -12,7 +12,7 @@ Sixteen fixes change results. Release 0.5.0 promised that its chains reach the n
 | Question | Option | Verdict |
 |---|---|---|
 | The old rules | Another frozen copy | About 10,000 lines, and a conversion of seconds on all validators at one height. Fixes of caches and indexes would have to be made twice |
-| | Each changed rule tests the version | Chosen. It takes about 20 tests. The new fields lie in reserved bytes, and the one new table after the others, which version 5 leaves 0 |
+| | Each changed rule tests the version | Chosen. It takes about 20 tests. The new fields lie in reserved bytes, and the two new tables after the others, which version 5 leaves 0 |
 | The version of epoch 0 | A new member of the genesis | It changes the record and each client's parser |
 | | Activate 6 on every new chain | A default chain would have the bugs until its operators act |
 | | The genesis `format_version` | Chosen. 4 gives version 5, and 5 gives version 6. The chain id covers it |

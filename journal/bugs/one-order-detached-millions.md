@@ -22,10 +22,14 @@ A sample detaches nothing, and counts skipped orders among its 2,000.
 | One pool | Cancelled orders in one market would stop the takers and liquidations of all |
 | A budget in proportion to time | After 5 ms, a taker would not pass an ordinary maker's cancel-all |
 
+At first a trigger order and a liquidation took the end of that budget for an empty book. An independent, model-run test of the fix cancelled 120,000 bids ahead of a live one: a stop-loss filled nothing and moved its
+trigger price, and a liquidation deleveraged 20,000 lots of an uninvolved account. Now the trigger order stays due and its market waits for the next block, and the liquidation ends the block's liquidation budget.
+It cannot be skipped instead, because no mark price may move before the pass has ended.
+
 ## Tests and cost
 
-`BulkCancelTest.BlockDetachesALimitedNumberAndLaterBlocksContinue` and `CancelledOrdersOfOneMarketDoNotStopTheTakersOfAnother`. Both reference models follow the rule, and the C++ one is compared with pools of 0 to 20.
+`BulkCancelTest.BlockDetachesALimitedNumberAndLaterBlocksContinue` and `CancelledOrdersOfOneMarketDoNotStopTheTakersOfAnother`, and `TriggerOrderTest.FiringAndLiquidationWaitForALiveBidBehindSkippedOrders`. Both reference models follow the rule, and the C++ one is compared with pools of 0 to 20.
 
 In the original case, the slowest of another trader's 100 orders now takes 0.06 to 0.12 s in three runs, and a validator grows by at most 140 MiB.
 
-Behind more than 50,000 skipped orders, a taker gets `match_limit` and must retry, and a liquidation deleverages. 4 million take at most 80 blocks with a taker, or 20 s without.
+Behind more than 50,000 skipped orders, a taker gets `match_limit` and must retry, and a liquidation delays all mark prices by a block for each 50,000. 4 million take at most 80 blocks with a taker, or 20 s without.

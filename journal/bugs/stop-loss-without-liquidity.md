@@ -14,6 +14,9 @@ Only a remainder that the loss budget blocked was armed again.
 
 In rules version 6, any reduce-only trigger order of which nothing rests is armed again for its remainder, one tick beyond the mark price. The action that this costs may use the overdraft.
 
+The first fix still dropped the order once both were spent, which a stolen key can bring about. An independent, model-run review noticed that. An unpaid retry is now armed 0.5% further, so a fall of 10% gives an order
+20 free firings. At one tick it would get one for each new low, and such orders could take the stage's budget from all others.
+
 | Option | Verdict |
 |---|---|
 | Arm it at its old price | It fires in every block, and uses up the allowance in seconds |
@@ -23,6 +26,6 @@ In rules version 6, any reduce-only trigger order of which nothing rests is arme
 
 ## Tests and cost
 
-`TriggerOrderTest.StopLossWithoutLiquidityStaysArmedForWhatItDidNotClose` and `StopLossIsArmedAgainWithoutAllowanceButNotOnceItRests`.
+`TriggerOrderTest.StopLossWithoutLiquidityStaysArmedForWhatItDidNotClose`, `StopLossIsArmedAgainWithoutAllowanceButNotOnceItRests` and `StopLossOutlastsTheAllowanceAndTheOverdraft`.
 
 Each retry takes one action. If the price stays constant or recovers, the position stays open, with its stop-loss armed.

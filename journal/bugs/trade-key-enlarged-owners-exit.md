@@ -12,15 +12,29 @@ the mark price. The account lost half of its equity at a constant price.
 The loss budget applied to the key that signed an order. An exit takes its quantity from later fills, but kept the owner's exemption. The same held for an owner's
 trigger order for the whole position, or for more than the position, which no test had tried.
 
+## The first fix failed
+
+It made each trigger order that a trade key's fill enlarged budgeted as a whole, because the record has no room for a second quantity. An independent, model-run test of that fix added one lot to the owner's 500,000 and used
+up the budget. The owner's stop-loss then filled nothing, also after the revocation. The project's own test asserted this behaviour.
+
 ## Fix
 
-In rules version 6, one function follows every fill. If a trade key's order filled, each reduce-only trigger order that this enlarges becomes budgeted.
+In rules version 6, a second table gives each of the owner's reduce-only trigger orders its *exempt lots*. They start as the position before a trade key's first fill, and then follow only the owner's fills. The order fires for them
+first, and for the other lots in a second, budgeted firing of the same block.
 
-Rejecting the replace would have left the second path open. Limiting the exemption to the owner's lots needs a second quantity, for which the record has no room.
+| Option | Verdict |
+|---|---|
+| Reject the replace | It leaves the trigger order for the whole position open |
+| Count the lots that the key added | The key sells the owner's lots and buys them back, and all count as its own |
+| Limit only the orders that a fill enlarges | Three stop-losses, each for the owner's quantity, would close three times that outside the budget |
+| One order that is exempt in part | The record of a resting order has one flag |
 
 ## Tests and cost
 
-`LossBudgetTest.OwnersExitIsBudgetedOnceATradeKeyEnlargesItsEntry` and `OwnersStopLossIsBudgetedOnlyIfATradeKeyEnlargesWhatItCloses`. `StolenKeyTest` searches at random, and finds the theft under version 5.
+`LossBudgetTest.OwnersExitIsBudgetedOnceATradeKeyEnlargesItsEntry`, `NoTradeOfATradeKeyPutsTheOwnersLotsUnderTheBudget` and the four `OwnersStop...` tests. `StolenKeyTest` searches at random, and finds the theft under version 5.
 The search for profit had missed it because it removes the loss budget.
 
-An owner's stop-loss for the whole position is budgeted once a bot's trade key has added to the position. If the budget blocks it, it is armed again.
+The table takes 8 bytes for each slot, and each fill of an account with trigger orders visits those of its market once more. The owner's own closes count against the exempt lots first.
+
+Only one order can rest under a client order id. If the budget covers the whole quantity at the limit price, the remainder of a split stop-limit rests as one budgeted order, so later losses of a trade key can still cancel it.
+Otherwise only the exempt lots rest, and the key's lots keep no stop-loss.

@@ -261,7 +261,13 @@ class Liquidator {
     taker.limit_price = compute_close_price(position, taker, lot_loss + values.get_tolerance());
     prefetch_liquidations(position);
     do {
-      if (find_crossing(block_, taker.market, taker.side, taker.limit_price) != Crossing::maker) {
+      const Crossing crossing = find_crossing(block_, taker.market, taker.side, taker.limit_price);
+      // Live orders may follow the skipped ones, so the next block continues.
+      if (crossing == Crossing::blocked) {
+        scan_.budget = 0;
+        return;
+      }
+      if (crossing == Crossing::none) {
         deleverage_counterparty(taker, compute_close_price(position, taker, lot_loss));
         continue;
       }

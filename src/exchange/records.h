@@ -281,8 +281,8 @@ struct TriggerOrder {
   std::uint8_t is_reduce_only;
   std::uint8_t is_exit;
   std::uint8_t has_open_entry;
-  std::uint8_t is_from_trade_key;  // A trade key placed or enlarged it.
-  std::uint16_t trade_key_tag;     // Of the key that placed it; 0 for the owner key and under version 5.
+  std::uint8_t is_from_trade_key;
+  std::uint16_t trade_key_tag;  // Of the key that placed it; 0 for the owner key and under version 5.
   FURROW_RECORD(TriggerOrder, id, client_order_id, entry_client_order_id, trigger_price, limit_price, max_slippage_ppm,
                 account, market_index, lots, is_sell, is_take_profit, is_reduce_only, is_exit)
 

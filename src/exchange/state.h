@@ -7,6 +7,7 @@
 #include "exchange/deposit_approvals.h"
 #include "exchange/deposit_ids.h"
 #include "exchange/detach_budget.h"
+#include "exchange/exempt_quantities.h"
 #include "exchange/market_streams.h"
 #include "exchange/orders.h"
 #include "exchange/portfolios.h"
@@ -42,7 +43,8 @@ struct State {
         deposit_approvals{store},
         stored_config{store, config},
         leverage_limits{store, config.limits},
-        system_allowances{store} {}
+        system_allowances{store},
+        exempt_quantities{store, config.limits} {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
@@ -86,6 +88,7 @@ struct State {
   StoredConfig stored_config;
   LeverageLimits leverage_limits;
   SystemAllowances system_allowances;
+  ExemptQuantities exempt_quantities;
 };
 
 // What the rules work on while a block executes.
@@ -145,7 +148,8 @@ struct ActionContext {
   Rejection schedule_rejection;          // Of the request's latest ScheduleCancelAll.
   const PublicKey* trade_key = nullptr;  // The signer, unless that is the owner key or the parent's.
   const PublicKey* signer = nullptr;     // Null for a trigger order that fires.
-  bool is_after_cancel_all = false;      // Of this request, with no revocation since. It only saves a search.
+  // Those of an owner's request, until its first CancelAll has searched them for revocations.
+  std::span<const Action> owner_actions;
 };
 
 }  // namespace furrow::exchange

@@ -136,14 +136,14 @@ Rejection check_replaced_entry(const BlockContext& block, const Order& entry) {
   return std::nullopt;
 }
 
-void add_trigger_order(BlockContext& block, AccountHandle account, TriggerOrder order,
+Slot add_trigger_order(BlockContext& block, AccountHandle account, TriggerOrder order,
                        std::optional<ActionIndex> action_index) {
   if (const Slot slot = block.state.orders.find_by_client_id(kNewestLayer, account.id, order.client_order_id);
       slot != kNoSlot)
     cancel_order(block, slot, CancelReason::cancel_all);
   order.id = TriggerId{++block.globals.last_trigger_id.value};
-  block.state.trigger_orders.add_order(account, order);
   block.events.emplace_back(TriggerOrderPlaced{account.allocate_stamp(), action_index, describe_trigger_order(order)});
+  return block.state.trigger_orders.add_order(account, order);
 }
 
 void add_exits(BlockContext& block, AccountHandle account, std::span<const TriggerOrder> exits) {

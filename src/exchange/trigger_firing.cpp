@@ -1,5 +1,7 @@
 #include <deque>
 
+#include "exchange/loss_budget.h"
+#include "exchange/matching.h"
 #include "exchange/rules.h"
 #include "exchange/settlement.h"
 
@@ -41,30 +43,47 @@ bool is_blocked_by_loss_budget(const Event& event) {
   return remainder != nullptr && remainder->reason == CancelReason::trade_key_loss_limit;
 }
 
-// At the same price it would fire in every block, and without a charge it would be a source of free events.
-void rearm_order(BlockContext& block, AccountHandle account, TriggerOrder order, std::uint64_t open_lots,
-                 Price mark_price) {
-  const Allowance allowance = block.compute_allowance(*account.record);
-  order.trigger_price = order.fires_on_rise() ? mark_price + 1 : mark_price - 1;
-  const auto access = block.globals.has_rules(6) ? Allowance::Access::bucket_and_overdraft : Allowance::Access::bucket;
-  if (!is_valid_price(order.trigger_price) || !allowance.can_pay(1, access)) return;
-  allowance.charge_actions(*account.record, 1, access);
-  if (order.lots != 0) order.lots = open_lots;
-  order.has_open_entry = 0;
-  add_trigger_order(block, account, order);
+// Returns whether the loss budget could pay for a fill of all of `action` at its price.
+bool has_loss_budget(const BlockContext& block, const Account& account, const PlaceOrder& action, Price mark_price) {
+  const Int128 loss =
+      Int128{action.quantity.value} * get_sign(action.side) * (std::int64_t{action.price.value} - mark_price.value);
+  return !has_loss_limit(account) ||
+         loss <= LossBudget{account, block.state.portfolios.compute_risk(account).equity, block.globals}
+                     .get_remaining_amount();
 }
 
-void fire_order(BlockContext& block, Slot slot, Price mark_price) {
+// Returns the trigger price of a retry, or nothing if `order` ends. At the same price it would fire in every block, and
+// without a charge it would be a source of free events. So a retry that the account cannot pay needs a larger move.
+std::optional<Price> charge_retry(BlockContext& block, AccountHandle account, const TriggerOrder& order,
+                                  Price mark_price) {
+  constexpr std::int64_t kUnpaidDistanceDivisor = 200;
+  const std::int64_t sign = order.fires_on_rise() ? 1 : -1;
+  const Price next_price = clamp_price(mark_price.value + sign);
+  if (next_price == mark_price) return std::nullopt;
+  const Allowance allowance = block.compute_allowance(*account.record);
+  const auto access = block.globals.has_rules(6) ? Allowance::Access::bucket_and_overdraft : Allowance::Access::bucket;
+  if (allowance.can_pay(1, access)) {
+    allowance.charge_actions(*account.record, 1, access);
+    return next_price;
+  }
+  if (!block.globals.has_rules(6)) return std::nullopt;
+  return clamp_price(next_price.value + (sign * (mark_price.value / kUnpaidDistanceDivisor)));
+}
+
+// Returns false if orders that DetachBudget leaves in the book stopped the order. It then stays due.
+[[nodiscard]] bool fire_order(BlockContext& block, Slot slot, Price mark_price) {
   static constexpr PublicKey kAnyTradeKey;
   State& state = block.state;
   const AccountHandle account =
       state.accounts.mutate_account(state.trigger_orders.get_order(kNewestLayer, slot).account);
   apply_due_schedule(block, account);
-  const TriggerOrder order = state.trigger_orders.get_order(kNewestLayer, slot);
-  if (!order.is_used()) return;
+  TriggerOrder order = state.trigger_orders.get_order(kNewestLayer, slot);
+  if (!order.is_used()) return true;
+  ExemptQuantity exempt = state.exempt_quantities.get_quantity(slot);
   const std::size_t event_index = block.events.size();
   block.events.emplace_back(TriggerOrderFired{account.allocate_stamp(), describe_trigger_order(order), mark_price});
   state.trigger_orders.remove_order(account, slot);
+  state.exempt_quantities.set_quantity(slot, {});
   // Its later fills would have no exit.
   if (order.has_open_entry != 0) {
     cancel_order(block, state.orders.find_by_client_id(kNewestLayer, account.id, order.entry_client_order_id),
@@ -74,19 +93,46 @@ void fire_order(BlockContext& block, Slot slot, Price mark_price) {
   // The stage has its own budget, so each order gets the work of a whole request, and takes none from the takers.
   state.work_budget.begin_block(block.limits);
   state.work_budget.begin_request(false);
-  const PlaceOrder action = make_fired_order(state, order, mark_price);
-  const ActionContext context{account, kNoActionIndex, {}, order.is_from_trade_key != 0 ? &kAnyTradeKey : nullptr};
+  PlaceOrder action = make_fired_order(state, order, mark_price);
+  const std::uint64_t total_lots = action.quantity.value;
+  // The exempt lots fire first. Only one order can rest under the client order id, and it is exempt or budgeted as a
+  // whole. So their remainder rests with the other lots if the budget covers both, and otherwise alone.
+  const bool is_split = exempt.lots != 0 && exempt.lots < total_lots;
+  const bool shares_remainder =
+      is_split && order.limit_price.value != 0 && has_loss_budget(block, *account.record, action, mark_price);
+  if (is_split) action.quantity = {exempt.lots};
+  if (shares_remainder) action.time_in_force = TimeInForce::immediate_or_cancel;
+  const bool is_budgeted = order.is_from_trade_key != 0 || (exempt.is_limited != 0 && exempt.lots == 0);
+  const ActionContext context{account, kNoActionIndex, {}, is_budgeted ? &kAnyTradeKey : nullptr};
   const Rejection rejection = place_order(block, context, action);
   std::get<TriggerOrderFired>(block.events[event_index]).rejection = rejection;
   const OrderPlaced placed = rejection ? OrderPlaced{} : std::get<OrderPlaced>(block.events.back());
-  const std::uint64_t open_lots = action.quantity.value - placed.filled_quantity.value - placed.resting_quantity.value;
+  const std::uint64_t open_lots = total_lots - placed.filled_quantity.value - placed.resting_quantity.value;
   if (order.is_exit != 0) update_other_exit(block, account, order, open_lots);
   // A resting remainder has inherited the client order id.
   const bool needs_retry =
       block.globals.has_rules(6)
           ? open_lots != 0 && placed.resting_quantity.value == 0
           : std::ranges::any_of(std::span{block.events}.subspan(event_index), is_blocked_by_loss_budget);
-  if (order.is_reduce_only != 0 && needs_retry) rearm_order(block, account, order, open_lots, mark_price);
+  if (!needs_retry) return true;
+
+  exempt.lots -= std::min<std::uint64_t>(exempt.lots, placed.filled_quantity.value);
+  const bool is_blocked =
+      block.globals.has_rules(6) && find_crossing(block, action.market, action.side, action.price) == Crossing::blocked;
+  if (!is_blocked) {
+    if (shares_remainder || (is_split && exempt.lots == 0)) {
+      exempt.lots = 0;
+    } else {
+      const std::optional<Price> price =
+          order.is_reduce_only != 0 ? charge_retry(block, account, order, mark_price) : std::nullopt;
+      if (!price) return true;
+      order.trigger_price = *price;
+    }
+  }
+  if (order.lots != 0) order.lots = open_lots;
+  order.has_open_entry = 0;
+  state.exempt_quantities.set_quantity(add_trigger_order(block, account, order), exempt);
+  return !is_blocked;
 }
 
 // One unit is one event.
@@ -113,9 +159,8 @@ class TriggerStage {
     for (; !markets.empty() && has_budget(); markets.pop_front()) {
       const MarketId id = markets.front();
       if (const Slot slot = find_due_order(id); slot != kNoSlot) {
-        fire_order(block_, slot, get_mark_price(id));
+        if (fire_order(block_, slot, get_mark_price(id))) markets.push_back(id);
         cursor = id + 1;
-        markets.push_back(id);
       }
     }
     state_.work_budget = taker_budget;

@@ -22,7 +22,6 @@ class TriggerOrders {
   // These two are for exits.
   void set_lots(Slot slot, std::uint64_t lots);
   void clear_open_entry(Slot slot);
-  void set_budgeted(Slot slot) { orders_.mutate(slot).is_from_trade_key = 1; }
 
   template <typename Source = NewestLayer>
   [[nodiscard]] std::uint32_t get_count(const Source& source = {}) const {

@@ -21,8 +21,8 @@ namespace furrow::exchange {
 // Assigns the trigger ids of an admitted entry's `exits`, and stores them.
 void add_exits(BlockContext& block, AccountHandle account, std::span<const TriggerOrder> exits);
 
-// Assigns the trigger id of `order`, which has passed its checks, and stores it.
-void add_trigger_order(BlockContext& block, AccountHandle account, TriggerOrder order,
+// Assigns the trigger id of `order`, which has passed its checks, and stores it. Returns its slot.
+Slot add_trigger_order(BlockContext& block, AccountHandle account, TriggerOrder order,
                        std::optional<ActionIndex> action_index = std::nullopt);
 
 // trigger_updates.cpp
@@ -33,14 +33,15 @@ std::uint32_t cancel_opening_trigger_orders(BlockContext& block, AccountHandle a
                                             std::optional<MarketId> market = std::nullopt,
                                             CancelReason reason = CancelReason::cancel_all);
 
-// Cancels those that a trade key placed which the account no longer has.
-void cancel_revoked_trigger_orders(BlockContext& block, AccountHandle account);
+// Cancels those of each key that a RevokeTradeKey among `actions` names, even if an earlier request has revoked it. One
+// that a trade key placed under version 5 may be of any key.
+void cancel_revoked_trigger_orders(BlockContext& block, AccountHandle account, std::span<const Action> actions);
 
 void cancel_trigger_order(BlockContext& block, Slot slot, CancelReason reason,
                           std::optional<ActionIndex> action_index = std::nullopt);
 void resize_exit(BlockContext& block, AccountHandle account, Slot slot, std::uint64_t lots);
 
-// Follows the fills of `quantity` of `order`, and updates the trigger orders that they enlarge.
+// Follows the fills of `quantity` of `order`, and updates the exits and the exempt quantities.
 void enlarge_trigger_orders(BlockContext& block, AccountHandle account, const Order& order, Quantity quantity);
 // For an order with `has_exits`.
 void end_entry(BlockContext& block, const Order& entry);

@@ -14,17 +14,34 @@ void visit_exits(const TriggerOrders& orders, const Order& entry, const Visitor&
   }
 }
 
-// The owner's exemption from the loss budget does not cover lots that a trade key adds to the owner's trigger order.
-// `order` has just filled `quantity`.
-void budget_enlarged_orders(State& state, const Order& order, Quantity quantity) {
-  const Side closing_side = get_opposite_side(order.get_side());
-  const Quantity position = state.positions.get_reducible_quantity(order.account, order.get_market(), closing_side);
+// An exempt quantity starts as the position before a trade key's first fill, and then follows only the owner's fills.
+// So a trade key can neither put its own lots outside the loss budget, nor the owner's lots under it. `order` has just
+// filled `lots`.
+void update_exempt_quantities(State& state, const Order& order, std::uint64_t lots) {
   for (const Slot slot : state.trigger_orders.list_market_orders(order.account, order.get_market())) {
     const TriggerOrder& trigger = state.trigger_orders.get_order(kNewestLayer, slot);
-    if (trigger.is_from_trade_key != 0 || trigger.is_reduce_only == 0 || trigger.get_side() != closing_side) continue;
-    const bool was_limited_by_position = trigger.lots == 0 || trigger.lots + quantity.value > position.value;
-    if ((order.has_exits != 0 && is_exit_of(trigger, order)) || (trigger.is_active() && was_limited_by_position))
-      state.trigger_orders.set_budgeted(slot);
+    if (trigger.is_from_trade_key != 0 || trigger.is_reduce_only == 0) continue;
+    ExemptQuantity exempt = state.exempt_quantities.get_quantity(slot);
+    if (exempt.is_limited == 0 && order.is_from_trade_key == 0) continue;
+    const std::uint64_t position =
+        state.positions.get_reducible_quantity(order.account, order.get_market(), trigger.get_side()).value;
+    const bool is_increase = order.get_side() != trigger.get_side();
+    const bool is_entry = order.has_exits != 0 && is_exit_of(trigger, order);
+    std::uint64_t exempt_lots = exempt.lots;
+    if (order.is_from_trade_key != 0) {
+      if (exempt.is_limited == 0) exempt_lots = is_increase ? position - std::min(position, lots) : position + lots;
+      if (is_entry) {
+        exempt_lots = std::min<std::uint64_t>(exempt_lots, trigger.lots);
+        exempt.has_enlarged_entry = 1;
+      }
+    } else if (!is_increase) {
+      exempt_lots = std::min(exempt_lots - std::min(exempt_lots, lots), position);
+    } else if (is_entry || exempt.has_enlarged_entry == 0) {
+      exempt_lots = std::min(exempt_lots + lots, position);
+    }
+    exempt.lots = std::min(exempt_lots, kMaxOrderQuantity.value);
+    exempt.is_limited = 1;
+    state.exempt_quantities.set_quantity(slot, exempt);
   }
 }
 
@@ -37,6 +54,7 @@ void cancel_trigger_order(BlockContext& block, Slot slot, CancelReason reason,
   block.events.emplace_back(
       TriggerOrderCancelled{account.allocate_stamp(), action_index, describe_trigger_order(order), reason});
   block.state.trigger_orders.remove_order(account, slot);
+  block.state.exempt_quantities.set_quantity(slot, {});
 }
 
 std::uint32_t cancel_opening_trigger_orders(BlockContext& block, AccountHandle account, std::optional<MarketId> market,
@@ -56,17 +74,21 @@ std::uint32_t cancel_opening_trigger_orders(BlockContext& block, AccountHandle a
   return static_cast<std::uint32_t>(slots.size());
 }
 
-void cancel_revoked_trigger_orders(BlockContext& block, AccountHandle account) {
+void cancel_revoked_trigger_orders(BlockContext& block, AccountHandle account, std::span<const Action> actions) {
   const TriggerOrders& orders = block.state.trigger_orders;
-  if (!orders.has_orders(*account.record)) return;
-  std::vector<std::uint16_t> valid_tags{0};
-  std::ranges::transform(block.state.accounts.list_trade_keys(kNewestLayer, account.id), std::back_inserter(valid_tags),
-                         compute_trade_key_tag);
-  std::ranges::sort(valid_tags);
+  if (!block.globals.has_rules(6) || !orders.has_orders(*account.record)) return;
+  std::vector<std::uint16_t> tags;
+  for (const Action& action : actions) {
+    if (const auto* revocation = std::get_if<RevokeTradeKey>(&action))
+      tags.push_back(compute_trade_key_tag(revocation->trade_key));
+  }
+  if (tags.empty()) return;
+  tags.push_back(0);
+  std::ranges::sort(tags);
   std::vector<Slot> slots;
   orders.visit_account_orders(kNewestLayer, account.id, [&](Slot slot) {
-    if (!std::ranges::binary_search(valid_tags, orders.get_order(kNewestLayer, slot).trade_key_tag))
-      slots.push_back(slot);
+    const TriggerOrder& order = orders.get_order(kNewestLayer, slot);
+    if (order.is_from_trade_key != 0 && std::ranges::binary_search(tags, order.trade_key_tag)) slots.push_back(slot);
   });
   for (const Slot slot : slots) cancel_trigger_order(block, slot, CancelReason::cancel_all);
 }
@@ -80,7 +102,7 @@ void resize_exit(BlockContext& block, AccountHandle account, Slot slot, std::uin
 
 void enlarge_trigger_orders(BlockContext& block, AccountHandle account, const Order& order, Quantity quantity) {
   if (quantity.value == 0 || !block.state.trigger_orders.has_orders(*account.record)) return;
-  if (order.is_from_trade_key != 0 && block.globals.has_rules(6)) budget_enlarged_orders(block.state, order, quantity);
+  if (block.globals.has_rules(6)) update_exempt_quantities(block.state, order, quantity.value);
   if (order.has_exits == 0) return;
   visit_exits(block.state.trigger_orders, order,
               [&](Slot slot, std::uint64_t lots) { resize_exit(block, account, slot, lots + quantity.value); });

@@ -172,7 +172,7 @@ TEST_F(LossBudgetTest, OwnersExitIsBudgetedOnceATradeKeyEnlargesItsEntry) {
   }
 }
 
-TEST_F(LossBudgetTest, OwnersStopLossIsBudgetedOnlyIfATradeKeyEnlargesWhatItCloses) {
+TEST_F(LossBudgetTest, OwnersStopLossIsExemptOnlyForTheOwnersLots) {
   for (const std::optional<Quantity> quantity : {std::optional<Quantity>{}, {{9 * kLots}}, {{kLots}}}) {
     start_with_trade_key();
     execute_trade(0, 1);
@@ -180,8 +180,71 @@ TEST_F(LossBudgetTest, OwnersStopLossIsBudgetedOnlyIfATradeKeyEnlargesWhatItClos
         0, {PlaceTriggerOrder{{0}, Side::sell, TriggerKind::stop_loss, {99'900}, {2}, quantity, Price{90'000}}});
     ASSERT_EQ(count_filled_lots(trade_with_accomplice(Side::buy, kMarkPrice, 8 * kLots)), 8 * kLots);
     execute_request(1, {make_order(2, Side::buy, 91'000, 9 * kLots)});
-    EXPECT_EQ(count_filled_lots(set_oracle_price(99'900)), quantity == Quantity{kLots} ? kLots : 0);
+    EXPECT_EQ(count_filled_lots(set_oracle_price(99'900)), kLots);
   }
+}
+
+TEST_F(LossBudgetTest, NoTradeOfATradeKeyPutsTheOwnersLotsUnderTheBudget) {
+  for (const bool is_exit : {false, true}) {
+    for (const std::uint64_t sold_lots : {std::uint64_t{0}, kLots - 1}) {
+      start_with_trade_key();
+      add_request(1, {make_order(1, Side::sell, kMarkPrice, kLots)});
+      const ExitOrder exit{TriggerKind::stop_loss, {99'900}, {2}};
+      if (is_exit) {
+        execute_request(0, {PlaceBracketOrder{
+                               .price = {kMarkPrice}, .quantity = {kLots}, .client_order_id = {1}, .exits = {exit}}});
+      } else {
+        execute_request(0, {make_taker(Side::buy, kMarkPrice),
+                            PlaceTriggerOrder{{0}, Side::sell, exit.kind, exit.trigger_price, {2}}});
+      }
+      if (sold_lots != 0) trade_with_accomplice(Side::sell, kMarkPrice, sold_lots);
+      ASSERT_EQ(count_filled_lots(trade_with_accomplice(Side::buy, kMarkPrice, sold_lots + 200)), sold_lots + 200);
+      execute_request(0, {SetTradeKeyLossLimit{0}});
+      execute_request(1, {make_order(2, Side::buy, 99'400, 2 * kLots)});
+      EXPECT_EQ(count_filled_lots(set_oracle_price(99'900)), kLots) << is_exit << ' ' << sold_lots;
+    }
+  }
+}
+
+TEST_F(LossBudgetTest, OwnersStopLossClosesATradeKeysLotsInTheSameBlockWithinTheBudget) {
+  for (const std::optional<Price> limit_price : {std::optional<Price>{}, {{99'000}}}) {
+    start_with_trade_key();
+    execute_trade(0, 1);
+    execute_request(0, {PlaceTriggerOrder{{0}, Side::sell, TriggerKind::stop_loss, {99'900}, {2}, {}, limit_price}});
+    trade_with_accomplice(Side::buy, kMarkPrice, kLots);
+    execute_trade(0, 1);
+    execute_request(1, {make_order(2, Side::buy, 99'400, 3 * kLots)});
+    EXPECT_THAT(select_events<Fill>(set_oracle_price(99'900)),
+                ElementsAre(testing::Field(&Fill::quantity, Quantity{2 * kLots}),
+                            testing::Field(&Fill::quantity, Quantity{kLots})));
+    EXPECT_THAT(get_account(0).trigger_orders, testing::IsEmpty());
+  }
+}
+
+TEST_F(LossBudgetTest, OwnersStopLimitRestsWithATradeKeysLotsOnlyIfTheBudgetCoversBoth) {
+  for (const bool has_budget : {false, true}) {
+    start_with_trade_key();
+    execute_trade(0, 1);
+    execute_request(0, {PlaceTriggerOrder{{0}, Side::sell, TriggerKind::stop_loss, {99'900}, {2}, {}, Price{99'000}}});
+    trade_with_accomplice(Side::buy, kMarkPrice, kLots);
+    if (!has_budget) execute_request(0, {SetTradeKeyLossLimit{0}});
+    set_oracle_price(99'900);
+    EXPECT_EQ(count_filled_lots(execute_request(1, {make_taker(Side::buy, 99'000, 2 * kLots)})),
+              has_budget ? 2 * kLots : kLots);
+  }
+}
+
+TEST_F(LossBudgetTest, OwnersStopLossesShareTheirExemption) {
+  start_with_trade_key();
+  execute_trade(0, 1);
+  for (const std::uint64_t id : {2, 3, 4}) {
+    execute_request(0, {PlaceTriggerOrder{
+                           {0}, Side::sell, TriggerKind::stop_loss, {99'900}, {id}, Quantity{kLots}, Price{90'000}}});
+  }
+  trade_with_accomplice(Side::buy, kMarkPrice, 2 * kLots);
+  execute_request(0, {SetTradeKeyLossLimit{0}});
+  execute_request(1, {make_order(2, Side::buy, 95'000, 3 * kLots)});
+  EXPECT_EQ(count_filled_lots(set_oracle_price(99'900)), kLots);
 }
 
 TEST_F(LossBudgetTest, NoDayHasMoreLossesThanTheLimit) {

@@ -159,7 +159,9 @@ void ReferenceModel::liquidate_position(AccountId id) {
   const MarketConfig& market = config_.markets[taker.market.value];
   const std::size_t first_event_index = events_.size();
   do {
-    if (!find_maker(taker)) {
+    if (is_blocked(taker)) {
+      liquidation_budget_ = 0;
+    } else if (!find_maker(taker)) {
       deleverage_counterparty(taker, get_close_price(taker, -get_lot_gain(taker.market, -get_sign(taker.side))));
     } else {
       review_parties(taker, match_order(taker, {FillKind::liquidation, std::max(0, market.maker_fee_ppm)}).makers);

@@ -168,6 +168,11 @@ std::optional<ReferenceModel::ModelOrder> ReferenceModel::find_maker(const Order
   return order && is_skipped(*order) ? std::nullopt : order;
 }
 
+bool ReferenceModel::is_blocked(const OrderInfo& taker) {
+  const std::optional<ModelOrder> order = find_first_order(taker);
+  return order && is_skipped(*order);
+}
+
 std::vector<ReferenceModel::ModelOrder> ReferenceModel::list_closing_orders(AccountId id, MarketId market) const {
   std::vector<ModelOrder> orders;
   for (const auto& [order_id, order] : orders_) {

@@ -67,9 +67,13 @@ void ReferenceModel::cancel_opening_triggers(AccountId id, std::optional<MarketI
 
 void ReferenceModel::cancel_revoked_triggers(AccountId id) {
   for (const auto& ids : list_triggers_by_client_id(id)) {
-    const std::optional<int> tag = triggers_[ids.second].key_tag;
-    const auto has_tag = [&](const auto& entry) { return entry.first == id && get_key_tag(entry.second) == tag; };
-    if (tag && std::ranges::none_of(trade_keys_, has_tag)) cancel_trigger(ids.second, CancelReason::cancel_all);
+    const ModelTrigger& order = triggers_[ids.second];
+    const auto revokes_key = [&](const Action& action) {
+      const auto* revocation = std::get_if<RevokeTradeKey>(&action);
+      return revocation != nullptr && (!order.key_tag || order.key_tag == get_key_tag(revocation->trade_key));
+    };
+    if (order.is_from_trade_key && std::ranges::any_of(request_->actions, revokes_key))
+      cancel_trigger(ids.second, CancelReason::cancel_all);
   }
 }
 
@@ -83,7 +87,7 @@ void ReferenceModel::add_trigger(ModelTrigger order, std::optional<ActionIndex> 
   const bool is_new = order.trigger_id == TriggerId{};
   if (is_new && rules_version_ >= 6 && is_signed_by_trade_key()) order.key_tag = get_key_tag(request_->signer);
   order.trigger_id = last_trigger_id_ = last_trigger_id_ + 1;
-  order.is_from_trade_key = is_signed_by_trade_key();
+  if (is_new) order.is_from_trade_key = is_signed_by_trade_key();
   triggers_[order.trigger_id] = order;
   events_.emplace_back(TriggerOrderPlaced{stamp_account(order.account), index, order});
 }
@@ -182,15 +186,25 @@ std::optional<OrderId> ReferenceModel::find_entry(std::uint64_t bracket_number) 
   return std::nullopt;
 }
 
+void ReferenceModel::update_exempt_lots(ModelTrigger& trigger, const ModelOrder& order, std::uint64_t lots) const {
+  if (!trigger.is_reduce_only || trigger.is_from_trade_key) return;
+  const Integer position = get_reducible_lots(order.account, order.market, trigger.side);
+  const Integer growth = order.side == trigger.side ? -Integer{lots} : Integer{lots};
+  const bool is_entry = order.bracket_number != 0 && trigger.bracket_number == order.bracket_number;
+  const Integer max_lots = kMaxOrderQuantity.value;
+  if (order.is_from_trade_key) {
+    trigger.exempt_lots = std::clamp<Integer>(trigger.exempt_lots.value_or(position - growth), 0,
+                                              is_entry ? Integer{trigger.quantity.value().value} : max_lots);
+    trigger.has_enlarged_entry = trigger.has_enlarged_entry || is_entry;
+  } else if (trigger.exempt_lots && (growth < 0 || is_entry || !trigger.has_enlarged_entry)) {
+    trigger.exempt_lots = std::clamp<Integer>(*trigger.exempt_lots + growth, 0, std::min(position, max_lots));
+  }
+}
+
 void ReferenceModel::add_exit_lots(const ModelOrder& entry, std::uint64_t lots) {
-  if (rules_version_ >= 6 && entry.is_from_trade_key && lots > 0) {
-    for (const TriggerId id : list_triggers(entry.account, entry.market)) {
-      ModelTrigger& order = triggers_[id];
-      const Integer old_position = Integer{get_reducible_lots(entry.account, entry.market, order.side)} - lots;
-      const bool is_exit = entry.bracket_number != 0 && order.bracket_number == entry.bracket_number;
-      const bool grows = order.quantity != Quantity{} && (!order.quantity || order.quantity->value > old_position);
-      if (order.is_reduce_only && order.side != entry.side && (is_exit || grows)) order.is_from_trade_key = true;
-    }
+  if (rules_version_ >= 6 && lots > 0) {
+    for (const TriggerId id : list_triggers(entry.account, entry.market))
+      update_exempt_lots(triggers_[id], entry, lots);
   }
   for (const TriggerId id : list_exits(entry.bracket_number)) resize_exit(id, triggers_[id].quantity.value() + lots);
 }
@@ -214,9 +228,9 @@ void ReferenceModel::review_triggers(AccountId id, MarketId market) {
   }
 }
 
-void ReferenceModel::fire_trigger(TriggerId trigger_id) {
+bool ReferenceModel::fire_trigger(TriggerId trigger_id) {
   apply_due_schedule(triggers_[trigger_id].account);
-  if (!triggers_.contains(trigger_id)) return;
+  if (!triggers_.contains(trigger_id)) return true;
   ModelTrigger order = triggers_.extract(trigger_id).mapped();
   const std::int64_t mark = get_mark(order.market);
   const std::size_t event_index = events_.size();
@@ -229,51 +243,72 @@ void ReferenceModel::fire_trigger(TriggerId trigger_id) {
   const Price bound = offset_mark(order.market, get_sign(order.side) * (mark * order.max_slippage_ppm / 1'000'000));
   // It executes like a request of its own in an otherwise empty block.
   const PublicKey owner = accounts_[order.account.value].owner;
-  const RequestBody request{.signer = order.is_from_trade_key ? PublicKey{} : owner, .owner = owner};
+  const RequestBody request{.signer = order.is_from_trade_key || order.exempt_lots == 0 ? PublicKey{} : owner,
+                            .owner = owner};
   request_ = &request;
   request_work_ = get_max_request_work();
   const WorkPool taker_pool = std::exchange(matching_pool_, {request_work_, {}});
   action_index_ = 65'535;
   schedule_outcome_.reset();
+  const bool is_split = order.exempt_lots > 0 && order.exempt_lots < quantity.value;
+  const Price price = order.limit_price.value_or(bound);
+  const bool shares_remainder =
+      is_split && order.limit_price &&
+      (accounts_[order.account.value].loss_limit_ppm == 1'000'000 ||
+       Integer{quantity.value} * get_sign(order.side) * (price.value - mark) <= get_loss_budget(order.account));
   const Outcome outcome = apply_action(
       order.account,
-      PlaceOrder{order.market, order.side, order.limit_price.value_or(bound), quantity, order.client_order_id,
-                 order.limit_price ? TimeInForce::good_till_cancel : TimeInForce::immediate_or_cancel,
-                 order.is_reduce_only});
+      PlaceOrder{
+          order.market, order.side, price,
+          is_split ? Quantity{static_cast<std::uint64_t>(*order.exempt_lots)} : quantity, order.client_order_id,
+          order.limit_price && !shares_remainder ? TimeInForce::good_till_cancel : TimeInForce::immediate_or_cancel,
+          order.is_reduce_only});
   matching_pool_ = taker_pool;
   std::get<TriggerOrderFired>(events_[event_index]).rejection = outcome;
   const OrderPlaced placed = outcome ? OrderPlaced{} : std::get<OrderPlaced>(events_.back());
   quantity.value -= placed.filled_quantity.value + placed.resting_quantity.value;
   for (const TriggerId id : list_exits(order.bracket_number))
     quantity.value == 0 ? cancel_trigger(id, CancelReason::exit_fired) : resize_exit(id, quantity);
-  const bool is_blocked =
+  const bool exceeds_budget =
       std::any_of(events_.begin() + static_cast<std::ptrdiff_t>(event_index), events_.end(), [](const Event& event) {
         const auto* remainder = std::get_if<RemainderCancelled>(&event);
         return remainder != nullptr && remainder->reason == CancelReason::trade_key_loss_limit;
       });
-  order.trigger_price = offset_mark(order.market, 0);
-  order.trigger_price = offset_mark(order.market, get_overshoot(order, mark + 1));
-  const bool needs_retry = rules_version_ >= 6 ? quantity.value > 0 && placed.resting_quantity.value == 0 : is_blocked;
-  if (needs_retry && order.is_reduce_only && get_overshoot(order, mark) < 0 &&
-      try_pay(order.account, 1, rules_version_ >= 6)) {
-    if (order.quantity) order.quantity = quantity;
-    add_trigger(order, std::nullopt);
-  }
   request_ = nullptr;
+  if (rules_version_ >= 6 ? quantity.value == 0 || placed.resting_quantity.value > 0 : !exceeds_budget) return true;
+  if (order.exempt_lots) order.exempt_lots = std::max<Integer>(*order.exempt_lots - placed.filled_quantity.value, 0);
+  const bool must_wait =
+      rules_version_ >= 6 && is_blocked({.market = order.market, .side = order.side, .price = price});
+  if (!must_wait && (shares_remainder || (is_split && order.exempt_lots == 0))) {
+    order.exempt_lots = 0;
+  } else if (!must_wait) {
+    order.trigger_price = offset_mark(order.market, 0);
+    const std::int64_t direction = get_overshoot(order, mark + 1);
+    if (!order.is_reduce_only || offset_mark(order.market, direction) == order.trigger_price) return true;
+    const bool is_paid = try_pay(order.account, 1, rules_version_ >= 6);
+    if (!is_paid && rules_version_ < 6) return true;
+    order.trigger_price = offset_mark(order.market, direction * (is_paid ? 1 : 1 + (mark / 200)));
+  }
+  if (order.quantity) order.quantity = quantity;
+  add_trigger(order, std::nullopt);
+  return !must_wait;
 }
 
 void ReferenceModel::run_trigger_stage() {
   std::int64_t end = std::ssize(events_) + get_budget(4ULL * config_.limits.max_liquidation_steps_per_second);
+  std::set<MarketId> blocked_markets;
   while (std::ssize(events_) < end) {
     std::set<std::tuple<bool, MarketId, std::int64_t, TriggerId>> due_orders;
     for (const auto& [id, order] : triggers_) {
+      if (blocked_markets.contains(order.market)) continue;
       const std::int64_t overshoot = get_overshoot(order, get_mark(order.market));
       if (overshoot >= 0 && order.quantity != Quantity{} && get_status(order.market) == MarketStatus::active)
         due_orders.emplace(order.market < trigger_market_cursor_, order.market, -overshoot, id);
     }
     if (due_orders.empty()) break;
     trigger_market_cursor_ = std::get<MarketId>(*due_orders.begin()) + 1;
-    fire_trigger(std::get<TriggerId>(*due_orders.begin()));
+    if (!fire_trigger(std::get<TriggerId>(*due_orders.begin())))
+      blocked_markets.insert(std::get<MarketId>(*due_orders.begin()));
   }
   if (4 * triggers_.size() < config_.limits.max_orders) return;
   while (std::ssize(events_) < end) {

@@ -34,6 +34,12 @@ class TriggerOrderTest : public DefaultRulesTest {
         {.signer = make_key(kMaker), .actions = {CancelAll{}, make_order(9, Side::buy, price, lots)}});
     return execute_block();
   }
+  [[nodiscard]] static std::vector<std::uint64_t> list_cancelled_ids(const std::vector<Event>& events) {
+    std::vector<std::uint64_t> ids;
+    for (const auto& event : select_events<TriggerOrderCancelled>(events))
+      ids.push_back(event.order.client_order_id.value);
+    return ids;
+  }
   [[nodiscard]] std::vector<std::uint64_t> list_exit_lots() const {
     std::vector<std::uint64_t> lots;
     for (const TriggerOrderInfo& order : get_account(kTrader).trigger_orders)
@@ -261,7 +267,7 @@ TEST_F(TriggerOrderTest, StopLossIsArmedAgainWithoutAllowanceButNotOnceItRests) 
   EXPECT_EQ(get_account(kTrader).open_order_count, 1);
 }
 
-TEST_F(TriggerOrderTest, OwnersCancelAllRemovesOnlyTheStopLossesOfRevokedKeys) {
+TEST_F(TriggerOrderTest, CancelAllRemovesOnlyTheStopLossesOfKeysThatItsRequestRevokes) {
   start_with_long_position();
   const auto add_key_request = [&](std::uint64_t key_number, const Action& action) {
     block_.requests.push_back({.signer = make_key(key_number), .owner = make_key(kTrader), .actions = {action}});
@@ -273,12 +279,76 @@ TEST_F(TriggerOrderTest, OwnersCancelAllRemovesOnlyTheStopLossesOfRevokedKeys) {
   }
   add_request(kTrader, {RevokeTradeKey{make_key(7)}});
   add_key_request(9, CancelAll{});
-  EXPECT_THAT(select_events<TriggerOrderCancelled>(execute_block()), IsEmpty());
-  std::vector<std::uint64_t> cancelled_ids;
-  for (const auto& event : select_events<TriggerOrderCancelled>(
-           execute_request(kTrader, {CancelAll{}, RevokeTradeKey{make_key(8)}, CancelAll{}})))
-    cancelled_ids.push_back(event.order.client_order_id.value);
-  EXPECT_THAT(cancelled_ids, ElementsAre(7, 8));
+  block_.requests.back().actions.emplace_back(RevokeTradeKey{make_key(8)});
+  add_request(kTrader, {CancelAll{}});
+  EXPECT_THAT(list_cancelled_ids(execute_block()), IsEmpty());
+  EXPECT_THAT(list_cancelled_ids(execute_request(kTrader, {CancelAll{}, RevokeTradeKey{make_key(8)}})), ElementsAre(8));
+  EXPECT_THAT(list_cancelled_ids(execute_request(kTrader, {RevokeTradeKey{make_key(7)}, CancelAll{}})), ElementsAre(7));
+}
+
+TEST_F(TriggerOrderTest, RevocationWithCancelAllRemovesATradeKeysStopLossFromVersion5) {
+  const auto execute_under_version_5 = [&] {
+    block_.rules_version = 5;
+    return execute_block();
+  };
+  block_.rules_version = 5;
+  start_with_dollars({50'000, 10'000'000});
+  add_trade(kTrader, kMaker);
+  add_request(kTrader, {AddTradeKey{make_key(7)}, make_close(1, stop_loss, 90'000)});
+  block_.requests.push_back(
+      {.signer = make_key(7), .owner = make_key(kTrader), .actions = {make_close(7, stop_loss, 90'000)}});
+  ASSERT_THAT(select_events<TriggerOrderPlaced>(execute_under_version_5()), SizeIs(2));
+  add_request(kTrader, {RevokeTradeKey{make_key(8)}, CancelAll{}});
+  EXPECT_THAT(list_cancelled_ids(execute_under_version_5()), IsEmpty());
+  EXPECT_THAT(list_cancelled_ids(execute_request(kTrader, {CancelAll{}})), IsEmpty());
+  EXPECT_THAT(list_cancelled_ids(execute_request(kTrader, {RevokeTradeKey{make_key(7)}, CancelAll{}})), ElementsAre(7));
+}
+
+TEST_F(TriggerOrderTest, StopLossOutlastsTheAllowanceAndTheOverdraft) {
+  config_.limits.max_actions_per_second = 10;
+  start_with_long_position();
+  execute_request(kTrader, {make_close(1, stop_loss, 99'000)});
+  block_interval_ms_ = 0;
+  for (int count = 0; count < 300; ++count) add_request(kTrader, {CancelOrder{{2}}});
+  execute_block();
+  ASSERT_THAT(execute_request(kTrader, {CancelOrder{{2}}}), IsEmpty());
+  block_.time_ms += 1;
+  EXPECT_THAT(select_events<TriggerOrderFired>(set_oracle_price(98'000)), SizeIs(1));
+  EXPECT_THAT(get_account(kTrader).trigger_orders,
+              ElementsAre(testing::Field(&TriggerOrderInfo::trigger_price, Price{97'509})));
+  block_.time_ms += 250;
+  EXPECT_EQ(count_filled_lots(move_price(97'509)), kLots);
+}
+
+TEST_F(TriggerOrderTest, FiringAndLiquidationWaitForALiveBidBehindSkippedOrders) {
+  constexpr std::uint32_t kAttacker = 2;
+  config_.limits.max_bulk_cancels_per_second = 1'000;
+  for (const bool is_liquidation : {false, true}) {
+    start_with_dollars({is_liquidation ? 10'100 : 50'000, 10'000'000, 50'000});
+    execute_trade(kTrader, kMaker);
+    if (!is_liquidation) execute_request(kTrader, {make_close(1, stop_loss, 94'500)});
+    set_oracle_price(95'000);
+    std::vector<Action> bids;
+    bids.reserve(100);
+    for (std::uint64_t id = 0; id < 100; ++id) bids.emplace_back(make_order(id, Side::buy, 94'480, 200));
+    add_request(kMaker, {make_order(1, Side::buy, 94'490, 200), make_order(2, Side::buy, 94'470, kLots)});
+    add_request(kAttacker, bids);
+    ASSERT_THAT(list_rejections(execute_block()), IsEmpty());
+    block_interval_ms_ = 1;
+    execute_request(kAttacker, {ScheduleCancelAll{block_.time_ms + 1}});
+    add_oracle_prices({94'500, 94'500});
+    std::vector<Event> events;
+    for (int count = 0; count < 20; ++count) {
+      block_.detach_pool_count = 4;
+      std::ranges::copy(execute_block(), std::back_inserter(events));
+    }
+    const std::vector<Fill> fills = select_events<Fill>(events);
+    ASSERT_THAT(fills, SizeIs(2)) << is_liquidation;
+    EXPECT_EQ(fills[1].kind, is_liquidation ? FillKind::liquidation : FillKind::trade);
+    EXPECT_EQ(fills[1].price, Price{94'470});
+    EXPECT_GT(select_events<TriggerOrderFired>(events).size() + select_events<AccountLiquidated>(events).size(), 1);
+    block_interval_ms_ = 250;
+  }
 }
 
 TEST_F(TriggerOrderTest, CancelAllOfOpeningTriggerOrdersNeedsNoAllowance) {

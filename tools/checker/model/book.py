@@ -149,6 +149,10 @@ class Book(Work):
         )
         return takewhile(lambda order: not self.is_skipped(order), orders)
 
+    def is_blocked(self, market: Market, side: int, price: int) -> bool:
+        """Returns whether the first crossed order is a skipped one that the budget leaves in the book."""
+        return not self.find_maker(market, side, price) and self.crosses_book(market, side, price)
+
     def find_maker(self, market: Market, side: int, price: int) -> Order | None:
         return next(self.iterate_makers(market, side, price), None)
 

@@ -214,6 +214,7 @@ class Exchange(Changes):
     def execute_actions(self, account: Account | None, signer: bytes, owner: bytes, actions: list[Action]) -> None:
         self.is_signed_by_trade_key, self.schedule_rejection = not is_owner_signature(signer, owner), None
         self.signer = signer
+        self.revoked_keys = [fields[0] for name, fields in actions if name == "RevokeTradeKey"]
         self.request_work = self.max_request_work
         self.is_cancel_only = all(name in CANCEL_ACTIONS for name, _ in actions)
         self.action_count += len(actions)

@@ -250,7 +250,9 @@ class Liquidation(Triggers, Prices):
         price = get_close_price(market.get_tolerance() - gain)
         match = Match(taker, price, LIQUIDATION, max(0, market.config["maker_fee_ppm"]), 0)
         while True:
-            if not (maker := self.find_maker(market, taker.side, price)):
+            if self.is_blocked(market, taker.side, price):
+                self.unit_count = 0
+            elif not (maker := self.find_maker(market, taker.side, price)):
                 self.deleverage_position(taker, get_close_price(-gain))
             else:
                 if reason := self.check_maker(match, maker):

@@ -4,6 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from ..codec import Record, encode
+from .loss_budget import NO_LOSS_LIMIT_PPM
 from .matching import Match
 from .orders import GOOD_TILL_CANCEL, IMMEDIATE_OR_CANCEL, MAX_QUANTITY, Orders
 from .state import ACTIVE, CANCEL_REASON, EVENT, MAX_PRICE, SELL, SIGNS, Account, Market, Order, clamp_value
@@ -14,6 +15,7 @@ MAX_COUNT_PER_MARKET = 32
 MAX_COUNT_PER_ACCOUNT = 1_024
 MAX_OPENING_COUNT = 128
 PARTS_PER_MILLION = 1_000_000
+UNPAID_DISTANCE_DIVISOR = 200
 
 
 def compute_key_tag(key: bytes) -> int:
@@ -27,6 +29,8 @@ class Trigger:
     is_from_trade_key: bool
     bracket_number: int = 0
     key_tag: int | None = None
+    exempt_lots: int | None = None  # None means no limit.
+    has_enlarged_entry: bool = False
 
     def compute_overshoot(self, price: int) -> int:
         fires_on_fall = (self.info["side"] == SELL) == (self.info["kind"] == STOP_LOSS)
@@ -40,6 +44,8 @@ class Triggers(Orders):
         self.last_trigger_id = self.bracket_count = self.fired_count = self.market_cursor = self.account_cursor = 0
         self.new_exits: list[Trigger] = []  # Of the entry that is being placed.
         self.incoming_bracket_number = 0
+        self.revoked_keys: list[bytes] = []  # Those that the current request names.
+        self.blocked_markets: set[int] = set()  # Skipped orders stopped a firing there in this block.
 
     def emit_trigger_event(self, name: str, trigger: Trigger, **fields: object) -> Record:
         stamp = dict(zip(("id", "sequence"), trigger.account.stamp_event(), strict=True))
@@ -207,10 +213,11 @@ class Triggers(Orders):
 
     def cancel_all(self, account: Account, action_index: int) -> None:
         self.cancel_opening_triggers(account)
-        valid_tags = {None, *map(compute_key_tag, account.trade_keys)}
-        for _, trigger_id in sorted(account.trigger_ids.items()):
-            if not self.is_signed_by_trade_key and self.triggers[trigger_id].key_tag not in valid_tags:
-                self.cancel_trigger(self.triggers[trigger_id], "cancel_all")
+        if self.rules_version >= 6 and self.revoked_keys and not self.is_signed_by_trade_key:
+            tags = {None, *map(compute_key_tag, self.revoked_keys)}
+            for _, trigger_id in sorted(account.trigger_ids.items()):
+                if (trigger := self.triggers[trigger_id]).is_from_trade_key and trigger.key_tag in tags:
+                    self.cancel_trigger(trigger, "cancel_all")
         super().cancel_all(account, action_index)
 
     def cancel_all_in_market(self, account: Account, action_index: int, market_index: int) -> str | None:
@@ -240,22 +247,23 @@ class Triggers(Orders):
         self.cancel_inactive_exits(order)
         super().cancel_open_order(order, reason, action_index)
 
-    def budget_enlarged_triggers(self, order: Order, lots: int) -> None:
-        old_position = order.account.get_reducible(order.market, 1 - order.side) - lots
+    def update_exempt_lots(self, order: Order, lots: int) -> None:
         for trigger in self.list_triggers(order.account, order.market.index):
-            quantity = trigger.info["quantity"]
-            grows = (
-                quantity is None
-                or quantity > max(0, old_position)
-                or 0 < order.bracket_number == trigger.bracket_number
-            )
-            trigger.is_from_trade_key |= bool(
-                grows and trigger.info["is_reduce_only"] and trigger.info["side"] != order.side
-            )
+            if trigger.is_from_trade_key or not trigger.info["is_reduce_only"]:
+                continue
+            position = order.account.get_reducible(order.market, trigger.info["side"])
+            growth = -lots if order.side == trigger.info["side"] else lots
+            is_entry = 0 < order.bracket_number == trigger.bracket_number
+            if order.is_from_trade_key:
+                old_lots = position - growth if trigger.exempt_lots is None else trigger.exempt_lots
+                trigger.exempt_lots = clamp_value(old_lots, 0, trigger.info["quantity"] if is_entry else MAX_QUANTITY)
+                trigger.has_enlarged_entry |= is_entry
+            elif trigger.exempt_lots is not None and (growth < 0 or is_entry or not trigger.has_enlarged_entry):
+                trigger.exempt_lots = clamp_value(trigger.exempt_lots + growth, 0, min(position, MAX_QUANTITY))
 
     def add_exit_lots(self, entry: Order, lots: int) -> None:
-        if self.rules_version >= 6 and entry.is_from_trade_key and lots:
-            self.budget_enlarged_triggers(entry, lots)
+        if self.rules_version >= 6 and lots:
+            self.update_exempt_lots(entry, lots)
         for trigger in self.list_exits(entry.account, entry.market.index, entry.bracket_number):
             self.resize_exit(trigger, trigger.info["quantity"] + lots)
 
@@ -297,12 +305,20 @@ class Triggers(Orders):
             quantity = min(quantity, account.get_reducible(market, side))
         slippage = market.mark * info["max_slippage_ppm"] // PARTS_PER_MILLION
         price = info["limit_price"] or clamp_value(market.mark + SIGNS[side] * slippage, 1, MAX_PRICE)
-        time_in_force = GOOD_TILL_CANCEL if info["limit_price"] else IMMEDIATE_OR_CANCEL
+        is_split = 0 < (trigger.exempt_lots or 0) < quantity
+        lots = trigger.exempt_lots if trigger.exempt_lots and is_split else quantity
+        loss = quantity * SIGNS[side] * (price - market.mark)
+        shares_remainder = (
+            is_split
+            and info["limit_price"]
+            and (account.loss_limit_ppm == NO_LOSS_LIMIT_PPM or self.has_loss_budget(account, loss))
+        )
+        time_in_force = GOOD_TILL_CANCEL if info["limit_price"] and not shares_remainder else IMMEDIATE_OR_CANCEL
         self.fill_work_pools()
         self.request_work, self.schedule_rejection = self.max_request_work, None
-        self.is_signed_by_trade_key = trigger.is_from_trade_key
-        fields = market.index, side, price, quantity, info["client_order_id"], time_in_force, info["is_reduce_only"], 0
-        resting_quantity = 0
+        self.is_signed_by_trade_key = trigger.is_from_trade_key or trigger.exempt_lots == 0
+        fields = market.index, side, price, lots, info["client_order_id"], time_in_force, info["is_reduce_only"], 0
+        filled_quantity = resting_quantity = 0
         if reason := self.place_order(account, NO_ACTION_INDEX, *fields):
             self.events[event_index] = (encode("Event", event | {"rejection": reason}),)
         else:  # The filled and the resting quantity end the OrderPlaced.
@@ -317,21 +333,37 @@ class Triggers(Orders):
         needs_retry = any((event[0], event[-1]) == blocked_ends for event in self.events[event_index:])
         if self.rules_version >= 6:
             needs_retry = quantity > 0 and not resting_quantity
-        if info["is_reduce_only"] and needs_retry:
-            info["trigger_price"] = market.mark
-            info["trigger_price"] += trigger.compute_overshoot(market.mark + 1)
-            if 1 <= info["trigger_price"] <= MAX_PRICE and (
-                self.charge_with_overdraft(account, 1, 0)
-                if self.rules_version >= 6
-                else self.charge_actions(account, 1)
-            ):
-                info["quantity"] = info["quantity"] and quantity
-                self.add_trigger(trigger, None)
+        if not needs_retry:
+            return
+        trigger.exempt_lots = trigger.exempt_lots and max(0, trigger.exempt_lots - filled_quantity)
+        if self.rules_version >= 6 and self.is_blocked(market, side, price):
+            self.blocked_markets.add(market.index)
+        elif shares_remainder or (is_split and not trigger.exempt_lots):
+            trigger.exempt_lots = 0
+        elif not (info["is_reduce_only"] and self.try_move_trigger_price(trigger, market.mark)):
+            return
+        info["quantity"] = info["quantity"] and quantity
+        self.add_trigger(trigger, None)
+
+    def try_move_trigger_price(self, trigger: Trigger, mark: int) -> bool:
+        """Charges the retry. Returns False if the order ends instead."""
+        trigger.info["trigger_price"] = mark
+        direction = trigger.compute_overshoot(mark + 1)
+        if not 1 <= mark + direction <= MAX_PRICE:
+            return False
+        if self.rules_version < 6:
+            trigger.info["trigger_price"] += direction
+            return self.charge_actions(trigger.account, 1)
+        distance = 1 if self.charge_with_overdraft(trigger.account, 1, 0) else 1 + mark // UNPAID_DISTANCE_DIVISOR
+        trigger.info["trigger_price"] = clamp_value(mark + direction * distance, 1, MAX_PRICE)
+        return True
 
     def find_next_trigger(self) -> Trigger | None:
         due_triggers: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)  # By market.
         for trigger_id, trigger in self.triggers.items():
             market = self.markets[trigger.info["market"]]
+            if market.index in self.blocked_markets:
+                continue
             overshoot = trigger.compute_overshoot(market.mark)
             if overshoot >= 0 and trigger.info["quantity"] != 0 and market.get_status() == ACTIVE:
                 due_triggers[market.index].append((-overshoot, trigger_id))
@@ -344,6 +376,7 @@ class Triggers(Orders):
     def run_trigger_stage(self) -> None:
         end_count = len(self.events) + self.get_block_budget(4 * self.limits["max_liquidation_steps_per_second"])
         pools = self.matching_pool, self.cancel_pool
+        self.blocked_markets.clear()
         while len(self.events) < end_count and (trigger := self.find_next_trigger()):
             self.fire_trigger(trigger)
         self.matching_pool, self.cancel_pool = pools
