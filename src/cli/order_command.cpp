@@ -58,11 +58,16 @@ T parse_option(std::string_view name, const std::string& text) {
 }
 
 std::vector<exchange::Event> submit_for_account(load::Cluster& cluster, const OrderArguments& arguments,
-                                                const exchange::Action& action) {
+                                                const std::vector<exchange::Action>& actions) {
   const crypto::Ed25519Signer signer = read_signer(arguments.account);
   std::optional<PublicKey> owner = read_account_key(arguments.account);
   if (owner == signer.get_public_key()) owner.reset();
-  return submit_and_display(cluster, signer, {action}, arguments.request, owner);
+  return submit_and_display(cluster, signer, actions, arguments.request, owner);
+}
+
+std::vector<exchange::Event> submit_for_account(load::Cluster& cluster, const OrderArguments& arguments,
+                                                const exchange::Action& action) {
+  return submit_for_account(cluster, arguments, std::vector{action});
 }
 
 // The range is above the ids that users type, and within the integers that JSON output prints as numbers.
@@ -362,7 +367,9 @@ void cancel_order(const OrderArguments& arguments) {
 template <typename Action>
 void change_trade_key(const OrderArguments& arguments) {
   load::Cluster cluster = read_running_cluster(arguments.cluster);
-  submit_for_account(cluster, arguments, Action{parse_public_key("--trade-key", arguments.trade_key)});
+  std::vector<exchange::Action> actions{Action{parse_public_key("--trade-key", arguments.trade_key)}};
+  if (arguments.cancels_all) actions.emplace_back(exchange::CancelAll{});
+  submit_for_account(cluster, arguments, actions);
 }
 
 void set_loss_limit(const OrderArguments& arguments) {
@@ -576,6 +583,9 @@ void add_order_command(CLI::App& app) {
     add_owner_options(*command, arguments->account);
     command->add_option("--trade-key", arguments->trade_key, "The trade key's public key in hexadecimal")->required();
   }
+  order.get_subcommand("revoke-trade-key")
+      ->add_flag("--cancel-all", arguments->cancels_all,
+                 "After a theft: also cancel every open order, and this key's trigger orders");
   CLI::App& loss_limit = add_action(order, "set-loss-limit", "Set the trade keys' loss limit, and refill their budget",
                                     arguments, set_loss_limit);
   add_owner_options(loss_limit, arguments->account);

@@ -109,8 +109,13 @@ def test_trade_key_trades_and_the_account_shows_the_result(
     assert "is open" in status and "filled 0.5000 at an average of 1000.50" in status
     assert f"of {account['allowance_capacity']} actions remain" in text and "liquidation price" in text
 
-    run_order(shared_localnet, "revoke-trade-key", "--key", owner_file, "--trade-key", trade_key)
+    run_order(shared_localnet, "stop-loss", "--market", 4, "--trigger-price", "1100", "--key", key_file, *owner)
+    revocation = ("order", "revoke-trade-key", "--key", owner_file, "--trade-key", trade_key)
+    shared_localnet.run_client(*revocation)
     shared_localnet.run_client(*cancel_all, *owner, expected_exit_code=ExitCode.REQUEST_REJECTED)
+    shared_localnet.run_client(*revocation, "--cancel-all", expected_exit_code=ExitCode.REQUEST_REJECTED)
+    account = json.loads(shared_localnet.run_client("account", *owner, "--json").stdout)
+    assert not account["orders"] and not account["trigger_orders"]
     result = shared_localnet.run_client("account", "--key", key_file, expected_exit_code=ExitCode.FAILURE)
     assert "has no account" in result.stderr
 
