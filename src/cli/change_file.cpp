@@ -80,8 +80,9 @@ Result<Change> read_change_file(const std::filesystem::path& path, const Chain& 
     change.operations.assign(file->update_validators->begin(), file->update_validators->end());
   if (*update != exchange::UpdateExchange{}) change.operations.emplace_back(*std::move(update));
   if (file->rules_version) {
-    // With fewer, the validators that stop at the activation and f false signals would together halt the chain.
-    const auto default_count = static_cast<std::uint16_t>(chain.get_validator_count());
+    // The validators that stop at the activation use at most half of the tolerated faults.
+    const auto default_count =
+        static_cast<std::uint16_t>(chain.get_validator_count() - chain.get_max_faulty_count() / 2);
     change.operations.emplace_back(ActivateRules{*file->rules_version, file->min_signal_count.value_or(default_count)});
   } else if (file->min_signal_count) {
     return config::locate_error(path, make_error("min_signal_count needs rules_version"));

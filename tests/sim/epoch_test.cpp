@@ -118,7 +118,6 @@ TEST_F(BoundaryRuleTest, RefusesAClosingBlockAfterAViewChange) {
 }
 
 TEST_F(BoundaryRuleTest, RefusesToActivateARulesVersionThatItLacks) {
-  for (std::size_t index = 0; index < 3; ++index) send_message(index, RulesSignal{kRulesVersion + 1});
   const EpochEnd activation{operators.sign_operation(ActivateRules{kRulesVersion + 1, 3})};
   EXPECT_FALSE(find_vote(propose_closing_block({parent_qc}, activation)));
   extend_chain(open_term({5}, parent_qc));

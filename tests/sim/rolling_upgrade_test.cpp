@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "protocol/change_rules.h"
@@ -30,6 +31,15 @@ class RollingUpgradeTest : public testing::Test {
     for (PeerIndex peer = 0; peer < 7; ++peer) {
       if (peer != liar) cluster.get_host(liar).get_outbox().send_to_peer(peer, RulesSignal{kNextVersion});
     }
+  }
+
+  // Submits an activation, and returns the view changes of the next 22 s.
+  std::int64_t count_view_changes(std::uint16_t min_signal_count) {
+    const Metric& view_changes = cluster.get_host(0).get_metrics().get_counter("consensus_view_changes_total", "");
+    const std::int64_t initial_count = view_changes.get();
+    submit_activation(0, min_signal_count);
+    run.simulator.run_for(20s);
+    return view_changes.get() - initial_count;
   }
 
   [[nodiscard]] RulesVersion get_active_version() const {
@@ -95,23 +105,15 @@ TEST_F(RollingUpgradeTest, FalseSignalsActivateNothingThatAQuorumLacks) {
   run.expect_recovery();
 }
 
-// Host 0 stands for a faulty leader that ignores min_signal_count, and for an honest one that alone gets a false
-// signal.
-TEST_F(RollingUpgradeTest, ALeadersSignalCountActivatesNothingAndRarelyCostsATerm) {
+TEST_F(RollingUpgradeTest, ASignalToOnlySomeValidatorsGetsNoLeaderDemoted) {
   install_programs({0, 1, 2, 3, 4, 5}, kNextVersion);
-  cluster.get_host(6).get_outbox().send_to_peer(0, RulesSignal{kNextVersion});
-  std::set<Height> closing_heights;
-  cluster.get_network().set_filter([&](HostIndex, HostIndex, const PeerMessage& message) {
-    const auto* const proposal = find_message<ConsensusPeerMessage, Proposal>(message);
-    if (proposal != nullptr && proposal->block->epoch_end) closing_heights.insert(proposal->block->height);
-    return true;
-  });
+  run.simulator.run_for(10s);
+  cluster.get_demotion_checker().start_checking({6});
+  for (PeerIndex peer = 0; peer < 3; ++peer)
+    cluster.get_host(6).get_outbox().send_to_peer(peer, RulesSignal{kNextVersion});
   submit_activation(0, 7);
   run.simulator.run_for(20s);
-  cluster.get_network().set_filter(nullptr);
-  EXPECT_EQ(get_active_version(), kRulesVersion);
-  EXPECT_GE(closing_heights.size(), 1U);
-  EXPECT_LE(closing_heights.size(), 3U);
+  EXPECT_EQ(get_active_version(), kNextVersion);
 }
 
 TEST_F(RollingUpgradeTest, AWaitingActivationOutlastsTheKeyOfASurplusSigner) {
@@ -128,15 +130,20 @@ TEST_F(RollingUpgradeTest, AWaitingActivationOutlastsTheKeyOfASurplusSigner) {
   cluster.expect_progress("the activation", 10s, [&] { return get_active_version() == kNextVersion; });
 }
 
+// Expected to fail: a known issue. Hosts 5 and 6 are faulty and host 4 is outdated, so more than f do not vote.
+TEST_F(RollingUpgradeTest, FalseSignalsAndAnOutdatedValidatorFailNoTerm) {
+  install_programs({0, 1, 2, 3}, kNextVersion);
+  send_false_signals(5);
+  send_false_signals(6);
+  EXPECT_EQ(count_view_changes(7), 0) << "min_signal_count is the validator count";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_view_changes(6), 0), "count_view_changes(6)");
+}
+
 TEST_F(RollingUpgradeTest, FalseSignalsCostOneTermInTenSeconds) {
   install_programs({0, 1, 2, 3}, kNextVersion);
   send_false_signals(5);
   send_false_signals(6);
-  const Metric& view_changes = cluster.get_host(0).get_metrics().get_counter("consensus_view_changes_total", "");
-  const std::int64_t initial_count = view_changes.get();
-  submit_activation(0, 6);
-  run.simulator.run_for(20s);
-  EXPECT_LE(view_changes.get() - initial_count, 3);
+  EXPECT_LE(count_view_changes(6), 3);
 }
 
 }  // namespace

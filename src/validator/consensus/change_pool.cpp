@@ -7,9 +7,8 @@
 namespace furrow::consensus {
 namespace {
 
-// A leader counts a signal only after this long, by when the voters have links to its sender too.
-constexpr Duration kSignalDelay = std::chrono::seconds{1};
-// Signals that only leaders get make each proposal of an activation cost a term, so it is repeated after this long.
+// False signals can make a leader propose an activation that gets no quorum and costs a term, so it is repeated only
+// after this long.
 constexpr Duration kActivationRetryInterval = std::chrono::seconds{10};
 // Of the submitted changes, only the next ones to be proposed are sent again on a link. Each epoch repeats that.
 constexpr std::size_t kMaxResentChangeCount = 4;
@@ -84,15 +83,13 @@ void ChangePool::remove_expired_changes(Instant now) {
   });
 }
 
-void ChangePool::record_signal(PeerIndex peer, RulesSignal signal, MonotonicTime now) {
+void ChangePool::record_signal(PeerIndex peer, RulesSignal signal) {
   if (!is_later_version(signal.max_rules_version)) return remove_signal(peer);
-  signals_.try_emplace(peer, Signal{signal.max_rules_version, now});
+  signals_[peer] = signal.max_rules_version;
 }
 
-std::uint16_t ChangePool::get_signal_count(MonotonicTime time) const {
-  const auto peer_count =
-      std::ranges::count_if(signals_, [&](const auto& entry) { return entry.second.start_time <= time; });
-  return static_cast<std::uint16_t>(peer_count + (is_later_version(context_.max_rules_version) ? 1 : 0));
+std::uint16_t ChangePool::get_signal_count() const {
+  return static_cast<std::uint16_t>(signals_.size() + (is_later_version(context_.max_rules_version) ? 1 : 0));
 }
 
 void ChangePool::handle_new_link(PeerIndex peer) const {
@@ -107,7 +104,7 @@ void ChangePool::handle_new_link(PeerIndex peer) const {
 }
 
 void ChangePool::start_epoch(UnixTimeMs now_ms) {
-  std::erase_if(signals_, [&](const auto& signal) { return !is_later_version(signal.second.version); });
+  std::erase_if(signals_, [&](const auto& signal) { return !is_later_version(signal.second); });
   // A signer may have replaced its operator key, and the others can still be a quorum.
   for (auto& [authority, entry] : entries_) remove_unauthorized_signatures(context_.chain, entry.signed_change);
   std::erase_if(entries_, [&](const auto& entry) {
@@ -119,7 +116,7 @@ bool ChangePool::is_ready(const Entry& entry, MonotonicTime now) const {
   const Change& change = entry.signed_change.change;
   if (const ActivateRules* const activation = find_rules_activation(change)) {
     return is_later_version(context_.max_rules_version) && now >= activation_retry_time_ &&
-           get_signal_count(now - kSignalDelay) >= activation->min_signal_count;
+           get_signal_count() >= activation->min_signal_count;
   }
   return (now >= entry.arrival_time + kDrainTime && !is_history_scarce_) || list_replaced_indexes(change).empty();
 }

@@ -39,10 +39,11 @@ class ChangePool {
   // While it is set, no key is replaced, because the old node may hold one of the last copies of the history.
   void set_history_scarce(bool is_scarce) { is_history_scarce_ = is_scarce; }
 
-  void record_signal(PeerIndex peer, RulesSignal signal, MonotonicTime now);
+  void record_signal(PeerIndex peer, RulesSignal signal);
   void remove_signal(PeerIndex peer) { signals_.erase(peer); }
-  // The validators, this one included, that have signalled a later rules version than the epoch's by `time`.
-  [[nodiscard]] std::uint16_t get_signal_count(MonotonicTime time = MonotonicTime::max()) const;
+  // The validators, this one included, that signal a later rules version than the epoch's. Only a leader may act on
+  // it, because a faulty validator can signal to some peers and not to others.
+  [[nodiscard]] std::uint16_t get_signal_count() const;
 
  private:
   struct Entry {
@@ -50,11 +51,6 @@ class ChangePool {
     MonotonicTime arrival_time;
     MonotonicTime drain_end_time;  // Set if the change replaces this validator's key.
     bool is_submitted_here = false;
-  };
-
-  struct Signal {
-    RulesVersion version = 0;
-    MonotonicTime start_time;
   };
 
   [[nodiscard]] bool is_later_version(RulesVersion version) const {
@@ -70,7 +66,7 @@ class ChangePool {
   const LinkTable& links_;
   PeerBuckets invalid_buckets_ = make_verification_buckets(context_.chain);
   std::multimap<std::optional<PeerIndex>, Entry> entries_;  // By Change::sole_operator, and then the newest first.
-  std::map<PeerIndex, Signal> signals_;                     // Only those of later versions.
+  std::map<PeerIndex, RulesVersion> signals_;               // Only those of later versions.
   MonotonicTime activation_retry_time_;
   bool is_history_scarce_ = false;
 };
