@@ -44,3 +44,17 @@ def test_replacement_waits_until_a_quorum_has_the_history(start_localnet):
         validator.restart_process()
         wait_until_voting(validator)
     assert "Epoch 1 has the id" in localnet.run_client("governance", "submit", proposal_file).stdout
+
+
+def test_a_stopped_validator_is_replaced_while_another_backfills(start_localnet):
+    localnet = start_localnet("--set", "storage.snapshot_interval_blocks=8")
+    operators, (backfilling_validator, stopped_validator) = Operators(localnet), localnet.validators[2:]
+    key_file, public_key = operators.create_key()
+    proposal_file = operators.propose_change({"update_validators": [{"index": 3, "public_key": public_key}]})
+    operators.sign_proposal(proposal_file, [*operators.key_files, key_file])
+    restart_without_history(backfilling_validator)
+    wait_until(lambda: backfilling_validator.fetch_json("/v1/status")["missing_height_count"] > 0, "it finds the gap")
+    stopped_validator.kill_process()
+
+    assert "Epoch 1 has the id" in localnet.run_client("governance", "submit", proposal_file).stdout
+    assert backfilling_validator.fetch_json("/v1/status")["missing_height_count"] > 0

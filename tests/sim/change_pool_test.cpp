@@ -83,6 +83,20 @@ TEST_F(ChangePoolTest, NoKeyIsReplacedWhileTheHistoryIsScarce) {
   EXPECT_TRUE(has_new_key(3));
 }
 
+TEST_F(ChangePoolTest, AValidatorWithoutACopyIsReplacedWhileTheHistoryIsScarce) {
+  run.simulator.run_for(1s);
+  for (HostIndex host = 0; host < 4; ++host) {
+    cluster.get_host(host).get_outbox().send<ConsensusInput>(
+        SyncStatus{.is_history_scarce = true, .replaceable_validators = {3}});
+  }
+  Operators::submit_change(cluster.get_host(0), operators.sign_key_change(2, true));
+  run.simulator.run_for(3s);
+  EXPECT_FALSE(has_new_key(2));
+  Operators::submit_change(cluster.get_host(0), operators.sign_key_change(3, false));
+  run.simulator.run_for(3s);
+  EXPECT_TRUE(has_new_key(3));
+}
+
 // Each of these changes would cost its sender 32 signature checks, of a burst of 490.
 TEST(ChangePoolCapacityTest, ChangesOfAllOperatorsLeaveRoomForTheQuorums) {
   RunningCluster run{{.validator_count = 28}};

@@ -118,7 +118,9 @@ bool ChangePool::is_ready(const Entry& entry, MonotonicTime now) const {
     return is_later_version(context_.max_rules_version) && now >= activation_retry_time_ &&
            get_signal_count() >= activation->min_signal_count;
   }
-  return (now >= entry.arrival_time + kDrainTime && !is_history_scarce_) || list_replaced_indexes(change).empty();
+  const std::vector<PeerIndex> replaced_indexes = list_replaced_indexes(change);
+  return replaced_indexes.empty() ||
+         (now >= entry.arrival_time + kDrainTime && sync_status_.can_replace_keys(replaced_indexes));
 }
 
 std::optional<EpochEnd> ChangePool::make_epoch_end(const VoteData& parent, UnixTimeMs time_ms,

@@ -36,8 +36,8 @@ class ChangePool {
   // Whether an unexpired change replaces this validator's key. It then accepts no requests.
   [[nodiscard]] bool is_draining(MonotonicTime now) const;
 
-  // While it is set, no key is replaced, because the old node may hold one of the last copies of the history.
-  void set_history_scarce(bool is_scarce) { is_history_scarce_ = is_scarce; }
+  // A replacement waits while the old node may hold one of the last copies of the history.
+  void set_sync_status(const SyncStatus& status) { sync_status_ = status; }
 
   void record_signal(PeerIndex peer, RulesSignal signal);
   void remove_signal(PeerIndex peer) { signals_.erase(peer); }
@@ -68,7 +68,7 @@ class ChangePool {
   std::multimap<std::optional<PeerIndex>, Entry> entries_;  // By Change::sole_operator, and then the newest first.
   std::map<PeerIndex, RulesVersion> signals_;               // Only those of later versions.
   MonotonicTime activation_retry_time_;
-  bool is_history_scarce_ = false;
+  SyncStatus sync_status_;
 };
 
 }  // namespace furrow::consensus

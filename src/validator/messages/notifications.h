@@ -58,8 +58,16 @@ struct SyncStatus {
   // The history lacks retained heights that a peer has or may have, or has not been checked yet.
   bool is_backfilling = false;
   std::uint64_t missing_height_count = 0;  // Includes the heights that no peer has.
-  // This validator lacks history that its peers have, or knows no quorum that has it. No key is replaced meanwhile.
+  // This validator lacks history that its peers have, or knows no quorum that has it.
   bool is_history_scarce = false;
+  // While the history is scarce, only these validators' keys are replaced. They hold no copy, and f + 1 others do.
+  std::vector<PeerIndex> replaceable_validators;
+
+  [[nodiscard]] bool can_replace_keys(const std::vector<PeerIndex>& validators) const {
+    return !is_history_scarce || std::ranges::all_of(validators, [this](PeerIndex validator) {
+      return std::ranges::find(replaceable_validators, validator) != replaceable_validators.end();
+    });
+  }
   bool operator==(const SyncStatus&) const = default;
 };
 

@@ -23,6 +23,11 @@ class HistoryHolders {
     return links.get_connected_peers().size() - static_cast<std::size_t>(gap_count);
   }
 
+  // As of the last call of count_peers.
+  [[nodiscard]] bool is_holder(const LinkTable& links, PeerIndex peer) const {
+    return links.is_up(peer) && !gap_end_times_.contains(peer);
+  }
+
  private:
   std::map<PeerIndex, MonotonicTime> gap_end_times_;
 };

@@ -187,13 +187,25 @@ class Sync final : public Component<SyncInput> {
     return status;
   }
 
+  void check_history_holders(SyncStatus& status, NextDeadline& deadline) {
+    HistoryHolders& holders = server_.get_history_holders();
+    const std::size_t holder_count = 1 + holders.count_peers(links_, deadline);
+    status.is_history_scarce = status.is_backfilling || holder_count < context_.chain.get_quorum_size();
+    // With f holders or fewer, a disconnected validator may have the last honest copy.
+    if (!status.is_history_scarce || status.is_backfilling || holder_count <= context_.chain.get_max_faulty_count())
+      return;
+    for (PeerIndex peer = 0; context_.chain.is_validator(peer); ++peer) {
+      if (peer != context_.self && !holders.is_holder(links_, peer)) status.replaceable_validators.push_back(peer);
+    }
+  }
+
   void report_status(NextDeadline& deadline) {
     const auto get_flags = [](const SyncStatus& status) {
-      return std::tuple{status.is_syncing, status.is_saving_state, status.is_backfilling, status.is_history_scarce};
+      return std::tie(status.is_syncing, status.is_saving_state, status.is_backfilling, status.is_history_scarce,
+                      status.replaceable_validators);
     };
     SyncStatus status = compute_status();
-    const std::size_t holder_count = 1 + server_.get_history_holders().count_peers(links_, deadline);
-    status.is_history_scarce = status.is_backfilling || holder_count < context_.chain.get_quorum_size();
+    check_history_holders(status, deadline);
     if (status == status_) return;
     if (get_flags(status) == get_flags(status_) && !deadline.poll_timer(next_progress_time_)) return;
     next_progress_time_ = deadline.get_now() + kProgressInterval;
@@ -209,7 +221,9 @@ class Sync final : public Component<SyncInput> {
   }
 
   void send_status(SyncStatus status) {
-    if (status.is_history_scarce != status_.is_history_scarce) context_.outbox.send<ConsensusInput>(status);
+    if (status.is_history_scarce != status_.is_history_scarce ||
+        status.replaceable_validators != status_.replaceable_validators)
+      context_.outbox.send<ConsensusInput>(status);
     status_ = std::move(status);
     // The mempool needs only execution to have caught up.
     const SyncStatus mempool_status{status_.is_syncing && !status_.is_saving_state, status_.target_height,

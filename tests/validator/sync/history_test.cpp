@@ -281,6 +281,14 @@ TEST_F(HistoryTest, HistoryIsScarceUnlessTheNodeAndAQuorumHoldIt) {
   EXPECT_FALSE(is_scarce());
   ask_for_history(2);
   EXPECT_TRUE(is_scarce());
+  const auto can_replace_keys = [this](const std::vector<PeerIndex>& validators) {
+    return get_last_message<ConsensusInput, SyncStatus>().can_replace_keys(validators);
+  };
+  EXPECT_TRUE(can_replace_keys({1, 2}));
+  EXPECT_FALSE(can_replace_keys({0}));
+  EXPECT_FALSE(can_replace_keys({1, 3}));
+  ask_for_history(3);
+  EXPECT_FALSE(can_replace_keys({1})) << "fewer than f + 1 holders remain";
   wait_until([&] { return !is_scarce(); });
 }
 

@@ -70,9 +70,9 @@ void submit_change(Environment& environment, NoParameters /*parameters*/, const 
       return respond(make_error_response(ErrorCode::malformed, verified.error().message));
     }
     // Leaders would hold it, and the replaced validator would refuse orders meanwhile.
-    if (environment.sync.is_history_scarce && !list_replaced_indexes(verified->change).empty()) {
+    if (!environment.sync.can_replace_keys(list_replaced_indexes(verified->change))) {
       return respond(make_error_response(ErrorCode::syncing,
-                                         "no key is replaced until this validator and a quorum hold the history; "
+                                         "this key is not replaced until this validator and a quorum hold the history; "
                                          "wait until their /readyz succeeds"));
     }
     HttpResponse response =
