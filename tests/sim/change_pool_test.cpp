@@ -68,6 +68,23 @@ TEST_F(ChangePoolTest, AReplacedValidatorDrainsWithoutACopyFromTheSubmissionsVal
   EXPECT_EQ(cluster.get_host(3).get_view().consensus.health, ChainHealth::draining);
 }
 
+TEST_F(ChangePoolTest, AReplacedValidatorDrainsUntilTheDeadlineOfAWaitingChange) {
+  run.simulator.run_for(1s);
+  for (HostIndex host = 0; host < 4; ++host)
+    cluster.get_host(host).get_outbox().send<ConsensusInput>(SyncStatus{.is_history_scarce = true});
+  Operators::submit_change(cluster.get_host(0), operators.sign_key_change(3, false, 70s));
+  run.simulator.run_for(65s);
+  EXPECT_EQ(cluster.get_host(3).get_view().consensus.health, ChainHealth::draining);
+  run.simulator.run_for(10s);
+  EXPECT_NE(cluster.get_host(3).get_view().consensus.health, ChainHealth::draining);
+}
+
+TEST_F(ChangePoolTest, AReplacedValidatorPassesOnAChangeThatOnlyItGot) {
+  cluster.get_host(0).get_outbox().send_to_peer(3, ConsensusPeerMessage{operators.sign_key_change(3, false)});
+  run.simulator.run_for(200ms);
+  for (HostIndex host = 0; host < 3; ++host) EXPECT_EQ((sent_change_counts[{3, host}]), 1U);
+}
+
 TEST_F(ChangePoolTest, NoKeyIsReplacedWhileTheHistoryIsScarce) {
   const auto report_history = [this](bool is_scarce) {
     for (HostIndex host = 0; host < 4; ++host)

@@ -10,7 +10,7 @@ namespace {
 // False signals can make a leader propose an activation that gets no quorum and costs a term, so it is repeated only
 // after this long.
 constexpr Duration kActivationRetryInterval = std::chrono::seconds{10};
-// Of the submitted changes, only the next ones to be proposed are sent again on a link. Each epoch repeats that.
+// Of the broadcast changes, only the next ones to be proposed are sent again on a link. Each epoch repeats that.
 constexpr std::size_t kMaxResentChangeCount = 4;
 
 bool is_key_replaced(const Change& change, PeerIndex validator) {
@@ -21,7 +21,10 @@ bool is_key_replaced(const Change& change, PeerIndex validator) {
 
 void ChangePool::add_change(PeerIndex sender, SignedChange signed_change, Instant now) {
   Entry* const entry = find_or_add_entry(sender, std::move(signed_change), now);
-  if (entry != nullptr && sender == context_.self && !std::exchange(entry->is_submitted_here, true))
+  // A replaced validator drains until the change's deadline, so it ensures that the leaders have the change.
+  if (entry == nullptr || (sender != context_.self && !is_key_replaced(entry->signed_change.change, context_.self)))
+    return;
+  if (!std::exchange(entry->is_broadcast, true))
     context_.outbox.send_to_peers(links_.get_connected_peers(), entry->signed_change);
 }
 
@@ -35,8 +38,6 @@ void ChangePool::record_closing_block(const BlockContent& block, Instant now) {
 ChangePool::Entry* ChangePool::find_or_add_entry(PeerIndex sender, SignedChange signed_change, Instant now) {
   // Validating the resulting configuration costs as much as this many signature checks.
   constexpr std::size_t kValidationCheckCount = 30;
-  // A longer drain means that no leader has the change.
-  constexpr UnixTimeMs kMaxDrainTimeMs = 60'000;
   const Change& change = signed_change.change;
   remove_expired_changes(now);
   for (auto& [authority, entry] : entries_) {
@@ -55,8 +56,7 @@ ChangePool::Entry* ChangePool::find_or_add_entry(PeerIndex sender, SignedChange 
   MonotonicTime drain_end_time;
   for (const PeerIndex index : list_replaced_indexes(change)) {
     if (index == context_.self) {
-      drain_end_time =
-          now.monotonic + std::chrono::milliseconds{std::min(change.deadline_ms - now.unix_ms, kMaxDrainTimeMs)};
+      drain_end_time = now.monotonic + std::chrono::milliseconds{change.deadline_ms - now.unix_ms};
     } else if (sender != context_.self && sender != index && links_.is_up(index)) {
       context_.outbox.send_to_peer(index, signed_change);
     }
@@ -95,9 +95,9 @@ std::uint16_t ChangePool::get_signal_count() const {
 void ChangePool::handle_new_link(PeerIndex peer) const {
   if (is_later_version(context_.max_rules_version))
     context_.outbox.send_to_peer(peer, RulesSignal{context_.max_rules_version});
-  std::size_t submitted_count = 0;
+  std::size_t broadcast_count = 0;
   for (const auto& [authority, entry] : entries_) {
-    if ((entry.is_submitted_here && ++submitted_count <= kMaxResentChangeCount) ||
+    if ((entry.is_broadcast && ++broadcast_count <= kMaxResentChangeCount) ||
         is_key_replaced(entry.signed_change.change, peer))
       context_.outbox.send_to_peer(peer, entry.signed_change);
   }

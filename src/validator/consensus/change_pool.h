@@ -10,8 +10,8 @@ namespace furrow::consensus {
 
 // The verified changes that wait for a closing block. The quorum and each sole operator have their own capacity, and no
 // change displaces another, so a replay has no effect. The validator to which a change was submitted sends it to all
-// others, and each of those sends it to the validators that it replaces. An activation of a rules version also waits
-// for the validators' signals.
+// others, and each of those sends it to the validators that it replaces, which send it to all others too. An activation
+// of a rules version also waits for the validators' signals.
 class ChangePool {
  public:
   // A change that replaces a validator's key waits this long, so that the requests which it has accepted can commit.
@@ -50,7 +50,7 @@ class ChangePool {
     SignedChange signed_change;
     MonotonicTime arrival_time;
     MonotonicTime drain_end_time;  // Set if the change replaces this validator's key.
-    bool is_submitted_here = false;
+    bool is_broadcast = false;
   };
 
   [[nodiscard]] bool is_later_version(RulesVersion version) const {
