@@ -90,6 +90,11 @@ Result<Change> read_change_file(const std::filesystem::path& path, const Chain& 
   return change;
 }
 
+Result<void> check_new_symbol(const std::string& symbol) {
+  if (symbol.empty() || symbol.find_first_not_of("0123456789") != std::string::npos) return {};
+  return make_error("the symbol {} is a number, which commands take for a market's index", symbol);
+}
+
 Result<void> check_proposed_configuration(const Chain& chain, const Chain& next) {
   const auto& old_addresses = chain.get_epoch().addresses;
   for (const auto& [index, address] : next.get_epoch().addresses) {
@@ -102,8 +107,7 @@ Result<void> check_proposed_configuration(const Chain& chain, const Chain& next)
   }
   const exchange::ExchangeConfig& config = next.get_genesis().exchange;
   for (const auto& market : std::span{config.markets}.subspan(chain.get_genesis().exchange.markets.size())) {
-    if (market.symbol.find_first_not_of("0123456789") == std::string::npos)
-      return make_error("the symbol {} is a number, which commands take for a market's index", market.symbol);
+    FURROW_RETURN_IF_ERROR(check_new_symbol(market.symbol));
     if (market.max_open_interest.value == 0 && !config.is_initial_price_tradable)
       return make_error("market {} has no max_open_interest, so nothing bounds the loss from a price gap",
                         market.symbol);

@@ -18,6 +18,9 @@ struct ChangeProposal {
 // Returns the change without its sequence and deadline. `chain` is the current epoch's.
 [[nodiscard]] Result<Change> read_change_file(const std::filesystem::path& path, const Chain& chain);
 
+// Refuses a number. Validators accept one, because a released chain can have it.
+[[nodiscard]] Result<void> check_new_symbol(const std::string& symbol);
+
 // Refuses what validators would accept but `furrow genesis` would not. `next` is `chain` after a valid change.
 [[nodiscard]] Result<void> check_proposed_configuration(const Chain& chain, const Chain& next);
 

@@ -90,8 +90,9 @@ void generate_test_network(const GenesisArguments& arguments) {
   }
   for (const std::string& host : arguments.hosts) {
     const bool has_port = network::parse_address(host).has_value();
-    if (!has_port && network::parse_address(network::format_address({host, arguments.base_port}))) continue;
-    fail_command(ExitCode::usage_error, make_error("--hosts: \"{}\" is not a DNS name or an IP address", host));
+    if (!has_port && parse_peer_address(network::format_address({host, arguments.base_port}))) continue;
+    fail_command(ExitCode::usage_error,
+                 make_error("--hosts: \"{}\" is not a DNS name or an IP address to which peers can connect", host));
   }
   const localnet::TestNetworkOptions& options = arguments.network;
   const auto addresses = unwrap_or_fail(

@@ -2,6 +2,7 @@
 
 #include <boost/describe/enum_from_string.hpp>
 
+#include "cli/change_file.h"
 #include "config/genesis_file.h"
 #include "config/json_file.h"
 
@@ -60,6 +61,11 @@ void add_genesis_options(CLI::App& command, localnet::TestNetworkOptions& option
                                             ExitCode::configuration_error);
         if (genesis.chain_name.empty()) genesis.chain_name = default_name;
         std::error_code error;
+        // A resumed localnet keeps its symbols.
+        if (!std::filesystem::exists(options.directory / "genesis.json", error) || options.directory.empty()) {
+          for (const exchange::MarketConfig& market : genesis.exchange.markets)
+            unwrap_or_fail(check_new_symbol(market.symbol), ExitCode::configuration_error);
+        }
         if (parameters.find_pointer("/exchange/is_initial_price_tradable", error) != nullptr)
           options.is_initial_price_tradable = genesis.exchange.is_initial_price_tradable;
         if (parameters.find_pointer("/exchange/resource_prices/min_notional_micros", error) != nullptr)

@@ -149,6 +149,7 @@ def test_test_network_keeps_is_initial_price_tradable_of_parameters_file(tmp_pat
         (["genesis"], ExitCode.USAGE_ERROR, "descriptor files or --hosts"),
         (["genesis", "--hosts", "a.invalid", "--validators", 3], ExitCode.USAGE_ERROR, "validator count is 3"),
         (["genesis", "--hosts", "a.invalid:7400"], ExitCode.USAGE_ERROR, "is not a DNS name or an IP address"),
+        (["genesis", "--hosts", "0.0.0.0"], ExitCode.USAGE_ERROR, "to which peers can connect"),
         (["genesis", "--hosts", "a.invalid", "--base-port", 65530], ExitCode.USAGE_ERROR, "exceed 65535"),
         (
             ["genesis", "--hosts", "a.invalid", "--block-interval-ms", 1],
@@ -162,6 +163,13 @@ def test_test_network_keeps_is_initial_price_tradable_of_parameters_file(tmp_pat
 )
 def test_bad_arguments_are_named(tmp_path: Path, arguments: list[object], exit_code: int, expected: str) -> None:
     assert expected in run_furrow(*arguments, "--directory", tmp_path, expected_exit_code=exit_code).stderr
+
+
+def test_genesis_refuses_a_symbol_that_is_a_number(tmp_path: Path) -> None:
+    parameters_file = tmp_path / "parameters.json"
+    parameters_file.write_text('{"exchange": {"markets": [{"symbol": "1"}]}}')
+    arguments = ("genesis", "--directory", tmp_path, "--hosts", "a.invalid", "--parameters", parameters_file)
+    assert "symbol 1 is a number" in run_furrow(*arguments, expected_exit_code=ExitCode.CONFIGURATION_ERROR).stderr
 
 
 def test_resumed_localnet_keeps_edited_settings(tmp_path: Path, capfd) -> None:
