@@ -96,17 +96,17 @@ TEST(KnownDelayTest, FalseTimeoutsAndASlowVoterGetAnHonestLeaderDemoted) {
     return load.make_report(interval);
   };
   // Whether the stall meets the deadline depends on the scheduling, so about one seed in four shows the demotion.
-  const auto run_until_failure = [&] {
-    for (std::uint64_t seed = 1; seed <= 32; ++seed) {
-      testing::TestPartResultArray failures;
-      const testing::ScopedFakeTestPartResultReporter reporter{&failures};
-      run_scenario(seed, true);
-      if (failures.size() > 0) return std::string{failures.GetTestPartResult(0).message()};
-    }
-    return std::string{};
+  const auto has_failure = [&](std::uint64_t seed) {
+    testing::TestPartResultArray failures;
+    const testing::ScopedFakeTestPartResultReporter reporter{&failures};
+    run_scenario(seed, true);
+    return failures.size() > 0;
   };
-  EXPECT_PRED_FORMAT2(testing::IsSubstring, "demotion: honest validator", run_until_failure());
-  const OpenLoopLoad::Report report = run_scenario(1, false);
+  std::uint64_t seed = 1;
+  while (seed < 32 && !has_failure(seed)) ++seed;
+  SCOPED_TRACE(seed);
+  EXPECT_NONFATAL_FAILURE(run_scenario(seed, true), "demotion: honest validator");
+  const OpenLoopLoad::Report report = run_scenario(seed, false);
   EXPECT_EQ(report.refused_count + report.uncommitted_count, 0U);
   EXPECT_LE(report.max_latency_ms, 1'500);
 }
