@@ -20,7 +20,10 @@ A fix could add no peer message, because nodes of 0.5.0 must still take part. Th
 A validator that lacks history already asks every peer for it each second, in 0.5.0 too. So a peer is a holder if it is connected, and for 5 s has asked neither for a snapshot nor for heights that this node has. A validator that is
 itself backfilling cannot tell, and holds the change. A quorum of holders has f + 1 honest ones, and one change replaces at most max(1, f/3) keys, so an honest copy remains. Up to f false requests block nothing while the others are complete.
 
-The gateway refuses such a change, which gives the operator the cause and spares the replaced validator its drain. Leaders check again, for changes that were submitted together.
+That first rule also blocked the replacement of a dead validator while one of four was backfilling, which can take days (`backfill_blocks_replacement_of_dead_validator`), and let f validators block their own by asking for history.
+Replacing a validator that is no holder removes no complete copy, so it now needs only f + 1 holders. With fewer, a disconnected validator may have the last honest copy, and the change still waits.
+
+The gateway refuses a change that would wait, which gives the operator the cause and spares the replaced validator its drain. Leaders check again, for changes that were submitted together.
 
 Three limits remain. A faulty leader, or one of 0.5.0, can propose a signed change early. A validator that prunes counts as a holder of what it retains, so the only archive among the validators is not protected. And no node can keep an operator from
 erasing its disk. The documented steps cover all three.

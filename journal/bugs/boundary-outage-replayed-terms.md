@@ -10,6 +10,8 @@ Found by a test of real processes, `partition_at_boundary_replays_terms`, and by
 
 **Tests.** `EpochFaultTest.OrdersCommitSoonAfterAnOutageOfAnyLengthAtTheBoundary` fails without it. `SkipRuleTest` and two planted bugs cover the rules that keep it safe.
 
+Rules version 5 keeps the delay, because 0.5.0 cannot decode the request. `EpochFaultTest.OrdersCommitSoonAfterAnOutageAtABoundaryOfRulesVersion5` is expected to fail.
+
 That seed passes now, but also without the skip, because other changes have shifted its draws.
 
 **Cost.** A new peer message. Ordinary boundaries send none.
