@@ -13,7 +13,12 @@ and TypeScript measured the age at the request. With a slow clock, both accepted
 A client and its subaccounts share one verifier. All three check the height against the highest verified one, and the age when the last part has arrived. The command line races whole downloads.
 A block that is as far ahead of the clock is not current either.
 
-A fixed limit would fail large accounts, and one that grows with the parts can be padded. So it grows by 1 ms for each proven open order, while the age at the request keeps the plain limit.
+A fixed limit would fail large accounts, and one that grows with the parts can be padded. The first fix added 1 ms for each proven open order. A second independent, model-run test then got 20,000
+orders as verified 9 s after their cancel, and could not read 400 positions at 1 Mbit/s. The limit is now fixed. Late orders are current only if a new proof of the account, without orders, has
+the same `last_sequence`; the result then has that proof's height. An account that trades during a longer download needs a higher limit.
+
+No small proof shows that positions and prices are unchanged. So the node compresses an account's proof of 128 pages or more: 400 positions and 800 trigger orders take 79 kB instead of 565 kB
+(binary: 60 instead of 273), for about 3 ms on a worker. The command line does not accept gzip yet.
 
 ## Tests and cost
 

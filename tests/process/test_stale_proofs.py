@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import json
 import time
 
 import pytest
@@ -69,6 +70,19 @@ def test_late_orders_of_an_unchanged_account_are_current(large_account_reader, c
     height, delayed_heights = read_with_late_part(reader, client_name, lambda: None)
     assert delayed_heights
     assert height > delayed_heights[0]
+
+
+def test_large_account_proof_is_compressed(large_account_reader):
+    localnet, key = large_account_reader.localnet, furrow.load_key(large_account_reader.key_file)
+    settings = furrow.Settings(max_state_age_s=60)
+
+    async def count_received_bytes():
+        async with furrow.Client(list_endpoints(localnet)[:1], localnet.genesis_file, key, settings) as client:
+            assert len(await client.fetch_open_orders()) >= ORDER_COUNT
+            return client._transport.received_bytes.total()
+
+    path = f"/v1/proofs/accounts/{key.public_key.hex()}?include_orders=true"
+    assert asyncio.run(count_received_bytes()) < len(json.dumps(localnet.validators[0].fetch_json(path))) / 2
 
 
 @pytest.mark.xfail(

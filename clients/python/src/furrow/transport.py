@@ -6,6 +6,7 @@ import logging
 import operator
 import statistics
 import time
+import zlib
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -45,6 +46,7 @@ COMMIT_INTERVAL_COUNT = 4
 MAX_COMMIT_DELAY_MS = 2000
 # The failures of one endpoint. OSError includes TimeoutError.
 ENDPOINT_ERRORS = (aiohttp.ClientError, OSError, ProtocolError)
+_GZIP_WINDOW_BITS = zlib.MAX_WBITS + 16  # The addend selects the gzip format.
 
 logger = logging.getLogger("furrow")
 
@@ -128,6 +130,10 @@ async def _read_body(response: aiohttp.ClientResponse, max_bytes: int, on_chunk:
         body += chunk
         if max(len(body), response.content_length or 0) > max_bytes:
             raise SizeLimitError(f"the response to {response.url.path} exceeds {max_bytes} bytes")
+    if response.headers.get("Content-Encoding") == "gzip":  # aiohttp would decompress without a limit.
+        body = bytearray(zlib.decompressobj(_GZIP_WINDOW_BITS).decompress(body, max_bytes + 1))
+        if len(body) > max_bytes:
+            raise SizeLimitError(f"the decompressed response to {response.url.path} exceeds {max_bytes} bytes")
     if sum(map(body.count, b",[{")) > max_bytes // MIN_BYTES_PER_JSON_VALUE:
         raise SizeLimitError(f"the response to {response.url.path} has too many JSON values")
     return body
@@ -370,7 +376,7 @@ class Transport:
             tracing.on_connection_create_end.append(_record_new_connection)
             self._session = aiohttp.ClientSession(
                 connector=aiohttp.TCPConnector(limit=0),
-                headers={"Accept-Encoding": "identity"},
+                headers={"Accept-Encoding": "gzip"},
                 auto_decompress=False,
                 cookie_jar=aiohttp.DummyCookieJar(),
                 trace_configs=[tracing],

@@ -1,9 +1,13 @@
 #include "gateway/market_check.h"
 #include "gateway/queries/proof_cache.h"
 #include "gateway/routes.h"
+#include "gateway/transport/compression.h"
 
 namespace furrow::gateway {
 namespace {
+
+// A large account's proof must arrive before it is too old, also on a slow link.
+constexpr std::size_t kMinCompressedPageCount = 128;
 
 struct ProofParameters {
   std::optional<Height> known_height;
@@ -40,10 +44,13 @@ struct ProofJob {
         prover ? prover->make_frame(parameters.part_index, parameters.known_height.has_value()) : prover.error();
     if (!frame) return frame.error();
     const bool has_several_parts = frame->proof.part_count > 1;
+    const bool is_compressed = std::holds_alternative<exchange::AccountQuery>(query) &&
+                               frame->proof.multiproof.pages.size() >= kMinCompressedPageCount;
     const ServerFrame answer{*std::move(frame)};
-    return ProofAnswer{
-        parameters.format == ResponseFormat::binary ? make_binary_response(answer) : make_frame_response(answer),
-        has_several_parts ? std::optional{*prover} : std::nullopt};
+    HttpResponse response =
+        parameters.format == ResponseFormat::binary ? make_binary_response(answer) : make_frame_response(answer);
+    if (is_compressed) response = add_gzip_body(std::move(response));
+    return ProofAnswer{std::move(response), has_several_parts ? std::optional{*prover} : std::nullopt};
   }
 };
 
