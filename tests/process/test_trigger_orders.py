@@ -121,8 +121,9 @@ def test_trade_keys_stop_loss_outlasts_an_empty_loss_budget_but_not_a_revocation
     take_profit = market.make_trigger_order("take_profit", "sell", "1100")
     client.execute_actions(take_profit, key=trade_key.as_trade_key(key.public_key)).raise_for_rejection()
     client.execute_actions(furrow.RevokeTradeKey(trade_key.public_key))
-    assert len(client.fetch_account().trigger_orders) == 2
     client.execute_actions(furrow.CancelAll())
+    assert len(client.fetch_account().trigger_orders) == 2
+    client.execute_actions(furrow.RevokeTradeKey(trade_key.public_key), furrow.CancelAll())
     assert client.fetch_account().trigger_orders == []
 
 
