@@ -60,7 +60,7 @@ class AccountReader:
     timeout_s: float = TIMEOUT_S / 2
     trusted_epoch_id: str | None = None
 
-    def read_height(self, client_name, proxy, honest_count=0):
+    def read_height(self, client_name, proxy, honest_count=0, lists_proxy_twice=False):
         """Returns the height of the verified answer, or None. `proxy` is the first endpoint."""
 
         async def run_client():
@@ -68,6 +68,7 @@ class AccountReader:
                 first_url, *other_urls = list_endpoints(self.localnet)
                 await stack.enter_async_context(proxy.serve_upstream(first_url))
                 endpoints = [proxy.url, *other_urls[:honest_count]]
+                endpoints += [proxy.url.replace("127.0.0.1", "localhost")] if lists_proxy_twice else []
                 return await asyncio.to_thread(getattr(self, f"_read_with_{client_name}"), endpoints)
 
         return asyncio.run(run_client())

@@ -169,9 +169,22 @@ def test_only_a_trusted_epoch_demands_headers_if_over_f_signers_are_current(chai
 
     reader = dataclasses.replace(chain.reader, trusted_epoch_id=history_id, timeout_s=REJECTION_TIMEOUT_S)
     assert reader.read_height(client_name, make_archive()) is None
-    if client_name != "command":  # It asks an endpoint only once.
-        reader = dataclasses.replace(chain.reader, trusted_epoch_id=None)
-        assert reader.read_height(client_name, make_archive()) == get_height(state)
+    reader = dataclasses.replace(chain.reader, trusted_epoch_id=None)
+    # The command asks each endpoint only once.
+    assert reader.read_height(client_name, make_archive(), lists_proxy_twice=True) == get_height(state)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the pruned headers tell it from a forgery")
+def test_true_proof_below_the_trusted_epoch_verifies_despite_a_gap(chain):
+    proxy = make_proxy(chain.old_state)
+
+    async def answer_query(request):
+        if request.path.endswith("/headers"):
+            return web.json_response({"code": "history_unavailable", "message": "pruned"}, status=410)
+        return await proxy.answer_query(request)
+
+    reader = dataclasses.replace(chain.reader, timeout_s=REJECTION_TIMEOUT_S)
+    assert reader.read_height("python", ByteProxy(answer_query)) == get_height(chain.old_state)
 
 
 @pytest.mark.parametrize("client_name", CLIENT_NAMES)
