@@ -130,7 +130,7 @@ test("another instance dates open orders, and cancels only in the given market",
   assert.equal((await other.fetchOrder("7")).timestamp, timestamp);
   const listOpenIds = async (since) => listIds(await other.fetchOpenOrders(symbol, since, null, { trigger: false }));
   assert.deepEqual([await listOpenIds(timestamp), await listOpenIds(timestamp + 1)], [["7"], []]);
-  await assert.rejects(other.fetchOpenOrders(symbol, timestamp), ccxt.NotSupported);
+  assert.deepEqual(listIds(await other.fetchOpenOrders(symbol, timestamp)), [stop.id, "7"]);
   assert.deepEqual(listIds(await exchange.fetchOpenOrders(symbol, timestamp)), ["7", stop.id]);
 
   await exchange.editOrder("7", symbol, "limit", "buy", 1, 991);

@@ -74,7 +74,8 @@ test("a pruned history gives its retained rows, and refuses a page that would om
   const selectRows = (retainedMs, range) =>
     selectStatementRows({ until: Infinity, limit: 5000, ...range }, makeStatement(rows, retainedMs).iterateRows);
   const { timestamp } = rows[997];
-  assert.deepEqual(await selectRows(timestamp, {}), rows.slice(997));
+  const markedRows = rows.slice(997).map((row) => ({ ...row, info: { isPageComplete: false } }));
+  assert.deepEqual(await selectRows(timestamp, {}), markedRows);
   assert.deepEqual(await selectRows(timestamp, { since: timestamp }), rows.slice(997));
   await assert.rejects(selectRows(timestamp, { since: 0 }), HistoryUnavailableError);
   await assert.rejects(selectRows(timestamp, { until: timestamp - 1 }), HistoryUnavailableError);
@@ -111,7 +112,11 @@ test("candle pages span gaps, and a range with missing history is refused", asyn
 });
 
 test("the placement times of old orders take few requests", async (context) => {
-  const rows = makeRows(100_000).map(({ id, timestamp }) => ({ order_id: 3 * id + 1, created_time_ms: timestamp }));
+  const rows = makeRows(100_000).map(({ id, timestamp }) => ({
+    order_id: 3 * id + 1,
+    created_time_ms: timestamp,
+    trigger: null,
+  }));
   const endpoints = mockEndpoints(context, (parameters) => {
     const [startMs, endMs] = [Number(parameters.get("start_ms")), Number(parameters.get("end_ms") ?? Infinity)];
     const cursor = Number(parameters.get("cursor") ?? Infinity);
