@@ -14,4 +14,7 @@ a double click still meets the next row's own button, as does a click that was a
   pointer event over them: removed ones are struck through, and new ones appended.
 - A button is disabled until the table shows its request's effect. *Close* sends the side and size of its row, reduce-only, and no longer what a later query finds.
 
+The first attempt kept one move time for the table. `page_disables_cancel_while_bot_quotes` showed that a bot's quotes then disabled every button on a touch screen, where no pointer event
+precedes a tap. Each row now has its own time, and a touch holds the rows for 3 s, so a second tap reaches a row that was moving.
+
 `test_trading_page_clicks.py` has each case. The cost is those delays.

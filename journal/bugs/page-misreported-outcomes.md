@@ -9,6 +9,7 @@ An independent, model-run test in Chromium found these. `test_trading_page_outco
 | "Outcome unknown" stayed for an order that filled | The client stops after `outcomeTimeoutMs` | The page reads the account's stream from before the request, and searches those blocks' receipts for its ids. Once the stream passes the request's last possible expiry, it had no effect |
 | A cancel with a revoked key waited 70 s, and executed after a new authorization | Only orders checked the key, and cancels are retried | Every request passes `Signer`, whose client exists only while the key is authorized |
 | A close of nothing was green | Only a rejection counted as a failure | "Not filled" and "partly filled" |
+| So was a stop-loss that closed nothing (`page_shows_unfilled_stop_loss_in_green`) | The first fix classified only requests | A firing is classified by its own events, and names its new trigger price |
 | A refusal was off a phone's screen | It appeared in the order form | The dialog shows a withdrawal's outcome, and a fixed bar any other |
 | A second tab traded after *Disconnect* | It read the storage once | It compares the storage before each request, and reloads on a change |
 

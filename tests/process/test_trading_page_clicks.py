@@ -100,6 +100,26 @@ def test_moved_button_is_disabled_and_stays_with_its_order(browser, shared_local
     assert list_bid_prices(key_file_client) == [992]
 
 
+def test_button_of_an_unmoved_row_stays_enabled(browser, shared_localnet, key_file, key_file_client):
+    place_bids(key_file_client, "991")
+    market = key_file_client.get_market(0)
+    stop_order = market.make_trigger_order("stop_loss", "buy", "1500", quantity="0.1", is_reduce_only=False)
+    key_file_client.execute_actions(stop_order).raise_for_rejection()
+    open_orders_tab(browser, shared_localnet, key_file, 2)
+    locate_control(browser, "[data-action=cancel-trigger]")
+    browser.execute_script("""
+        const buttons = [...document.querySelectorAll("#portfolio tbody button")];
+        const recordState = () => {
+          if (document.querySelectorAll("#portfolio tbody tr").length === 3)
+            window.disabledStates ??= buttons.map((button) => button.disabled);
+        };
+        new MutationObserver(recordState).observe(document.body, { subtree: true, childList: true });
+    """)
+    place_bids(key_file_client, "992")
+    wait_for_row_count(browser, 3)
+    assert browser.execute_script("return disabledStates") == [False, True]
+
+
 def test_button_is_disabled_while_its_request_is_in_flight(browser, shared_localnet, key_file, key_file_client):
     place_bids(key_file_client, "991", "992")
     open_orders_tab(browser, shared_localnet, key_file, 2)

@@ -1,13 +1,14 @@
 """The trading page reports each request's true outcome, and signs only with a key that is still in use."""
 
 import json
+import time
 
 import pytest
 
 import furrow
 from browser_support import read_texts, wait_for_element
 from localnet import Localnet, wait_until
-from trading_page_support import click_element, list_activity, open_account, read_value, submit_form
+from trading_page_support import click_element, list_activity, locate_control, open_account, read_value, submit_form
 
 # The page's WebSockets lose incoming frames while `losesInput` is set, and requests while `losesRequests` is.
 LOSSY_SOCKETS = """
@@ -126,3 +127,19 @@ def test_disconnect_applies_to_every_tab(browser, shared_localnet, key_file):
         browser.close()
         browser.switch_to.window(first_tab)
     wait_for_element(browser, "#submit-order", "Connect an account")
+
+
+def test_stop_loss_without_liquidity_is_not_shown_as_a_success(
+    browser, shared_localnet, client, key_file, key_file_client
+):
+    market = client.get_market(4)
+    client.execute_actions(market.make_order("sell", "1000", "1"))
+    key_file_client.execute_actions(market.make_order("buy", "1000", "1"))
+    key_file_client.execute_actions(market.make_trigger_order("stop_loss", "sell", "998")).raise_for_rejection()
+    open_account(browser, shared_localnet, key_file)
+    locate_control(browser, "[data-action=close]")
+    prices = furrow.UpdateOraclePrices(int(time.time() * 1000), [market.make_oracle_price("997")])
+    for oracle_file in shared_localnet.description["oracle_key_files"]:
+        client.execute_actions(prices, key=furrow.load_key(oracle_file)).raise_for_rejection()
+    wait_for_element(browser, "#last-activity", "armed again at 99")
+    assert read_texts(browser, "#last-activity .unhealthy") == ["not filled"]

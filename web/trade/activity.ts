@@ -102,11 +102,19 @@ export function logRequest(client: Client, description: string) {
   };
 }
 
-function listFiringEvents(clientOrderId: bigint, events: Event[]): Event[] {
-  return events.filter((event) => {
-    const order = event.type === "fill" ? event.taker : event;
-    return "clientOrderId" in order && order.clientOrderId === clientOrderId;
+/** Returns the events of the order that `firing` has placed, up to the next firing in the block. */
+function listFiringEvents(firing: Extract<Event, { type: "trigger_order_fired" }>, events: Event[]): Event[] {
+  const laterEvents = events.slice(events.indexOf(firing) + 1);
+  const endIndex = laterEvents.findIndex((event) => event.type === "trigger_order_fired");
+  return laterEvents.slice(0, endIndex < 0 ? undefined : endIndex).filter((event) => {
+    const order = event.type === "fill" ? event.taker : event.type === "trigger_order_placed" ? event.order : event;
+    return "clientOrderId" in order && order.clientOrderId === firing.order.clientOrderId;
   });
+}
+
+function classifyEvent(event: Event, events: Event[]): Entry["status"] {
+  if (event.type !== "trigger_order_fired") return "committed";
+  return event.rejection ? "rejected" : classifyEvents(listFiringEvents(event, events));
 }
 
 function describeEvent(client: Client, accountId: number | undefined, event: Event, events: Event[]): string | null {
@@ -124,8 +132,17 @@ function describeEvent(client: Client, accountId: number | undefined, event: Eve
     case "trigger_order_fired": {
       const market = client.getMarket(event.order.market);
       const name = `The ${formatTrigger(market, event.order)} in ${market.symbol} fired`;
-      if (event.rejection) return `${name}, and was rejected: ${formatName(event.rejection)}`;
-      return [name, ...summarizeEvents(client, listFiringEvents(event.order.clientOrderId, events))].join(", ");
+      const firingEvents = listFiringEvents(event, events);
+      const rearmed = firingEvents
+        .filter((other) => other.type === "trigger_order_placed")
+        .find((other) => other.actionIndex === null);
+      return [
+        name,
+        ...(event.rejection
+          ? [`and was rejected: ${formatName(event.rejection)}`]
+          : summarizeEvents(client, firingEvents)),
+        ...(rearmed ? [`armed again at ${formatPrice(market, rearmed.order.triggerPrice)}`] : []),
+      ].join(", ");
     }
     case "account_liquidated":
       return `The account was liquidated at an equity of ${formatAmount(client, event.equity)}`;
@@ -140,7 +157,7 @@ function describeEvent(client: Client, accountId: number | undefined, event: Eve
 export function logEvents(client: Client, accountId: number | undefined, events: Event[]): void {
   for (const event of events) {
     const text = describeEvent(client, accountId, event, events);
-    if (text) addEntry("committed", text);
+    if (text) addEntry(classifyEvent(event, events), text);
   }
 }
 

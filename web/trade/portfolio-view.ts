@@ -179,10 +179,11 @@ export class PortfolioView {
       heading?.querySelector("th:last-child")?.append(button);
     }
     for (const row of body?.querySelectorAll("tr") ?? []) {
-      const isRemoved = !currentRows.has(row.dataset.key ?? "");
+      const { key = "" } = row.dataset;
+      const isRemoved = !currentRows.has(key);
       if (isRemoved) row.className = "removed";
       for (const button of row.querySelectorAll("button"))
-        button.disabled = isRemoved || this.layout.hasMovedRecently || isActive(button);
+        button.disabled = isRemoved || this.layout.hasMovedRecently(key) || isActive(button);
     }
     setContent("portfolio", ...table);
     return rows.size;
