@@ -26,4 +26,4 @@ Bisection has a trap: on a pruning node, a range that lies before a new account'
 ## Pruned history
 
 When the previous block of the chain is pruned, its time is unknown. A proven header between it and `since` shows that it is outside the range, and a bisection of the heights finds one.
-Otherwise the call is refused as `OperationRejected`; programs retry `ExchangeNotAvailable` for ever. Without `since`, the retained rows are a correct latest page, unless there are none.
+Otherwise the call is refused as `OperationRejected`; programs retry `ExchangeNotAvailable` for ever. Without `since`, the retained rows are the latest page, unless there are none. A program takes a short page as the end, so its rows have `info.isPageComplete: false`.

@@ -13,11 +13,22 @@ Status: fixed. Found by the independent, model-run tests in the table, and by re
 | `ccxt_market_omits_minimum_cost`, `ccxt_position_lacks_leverage_and_margin` | Undefined limits and margins | Never set | Set, and passed through `safePosition` |
 | By reading | No isolated position, no waiting trigger order in `fetchOrders`, no fill in the result of `editOrder`; a fired trigger order could be `rejected` | Never read | Read |
 
+## What the first attempt missed or caused
+
+| Test | How it showed | Cause | Fix |
+|---|---|---|---|
+| `ccxt_rearmed_stop_loses_its_fills` | `filled: 0` after 0.4 had filled; a waiting stop was `canceled` | Each firing was another order | `trigger-firings.ts` joins them. No event links them, so it compares the id, the terms, and the new trigger price with the firing's mark price |
+| `ccxt_open_orders_take_hundreds_of_queries` | 18 s, and orders that were cancelled 16 s before | Small pages, read after the proof without a deadline | Pages of up to 1,000 rows: 1.2 s. A proof waits at most 1 s, and the search continues for later calls. A call with a filter waits for it, and then proves again |
+| `ccxt_open_orders_ignore_archive` | A refusal, although an archive was listed | One node's answer was cached for good | Every endpoint is asked, and again after 60 s |
+| The same review | `fetchOpenOrders(symbol, since)` was refused, unlike in 0.5.0; pruning silently shortened a page | An unknown time was an error; a short page had no mark | Undated orders are listed; the rows have `info.isPageComplete: false` |
+| The same review | A reduce-only order for 5 of a position of 0.5 had `remaining: 5` | The cancelled excess was counted | An open order's amount is what has filled and what rests |
+
 ## Tests
 
-`clients/typescript/test/localnet/ccxt-conventions.test.js` and `ccxt-pruning.test.js`.
+`clients/typescript/test/localnet/ccxt-conventions.test.js`, `ccxt-orders.test.js` and `ccxt-pruning.test.js`.
 
 ## Cost
 
 `fetchOrder` of a closed order reads one page of the trigger history. An order that the instance has not placed costs one search of the order history, usually one request.
-No query gives the placement time of a trigger order, so only the instance that placed it can filter it by time, and any other refuses.
+No query gives the placement time of a trigger order, so only the instance that placed it can filter it by time, and any other always lists it.
+A reduce-only trigger order of another instance costs one read of the trigger history, back to the previous use of its id. Until that ends, its `filled` is undefined.

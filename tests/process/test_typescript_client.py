@@ -57,6 +57,7 @@ def test_lock_file_names_no_registry():
         ("subaccounts", "localnet"),
         ("ccxt-conventions", "localnet"),
         ("ccxt-cancels", "localnet"),
+        ("ccxt-orders", "localnet"),
         *(
             (name, "shared_localnet")
             for name in ("trading", "market-data", "ccxt", "triggers", "false-endpoint", "cancels")
@@ -71,9 +72,9 @@ def test_localnet_tests_pass(name, fixture_name, request, monkeypatch):
 def test_ccxt_class_reads_the_retained_history(start_localnet, monkeypatch):
     localnet = start_localnet(*(f"--set={setting}" for setting in SETTINGS))
     maker_file, taker_file = (localnet.create_funded_key(name) for name in ("maker", "pruned"))
-    for key_file, side in (maker_file, "sell"), (taker_file, "buy"):
+    for key_file, side, price in (maker_file, "sell", 1000), (taker_file, "buy", 1000), (taker_file, "buy", 900):
         localnet.run_client(
-            "order", "place", "--key", key_file, "--market", 0, "--side", side, "--price", 1000, "--quantity", 1
+            "order", "place", "--key", key_file, "--market", 0, "--side", side, "--price", price, "--quantity", 1
         )
     height = max(validator.get_committed_height() for validator in localnet.validators)
     for validator in localnet.validators:

@@ -34,6 +34,12 @@ export type OrderFields = Pick<
 > &
   Partial<OrderRecord> & { cancelledQuantity?: bigint | null; isPostOnly?: boolean };
 
+/** Of a trigger order's earlier firings. */
+export interface EarlierFills {
+  quantity: bigint;
+  notional: bigint | null;
+}
+
 function convertUnits(scale: Scale, units: bigint | number): number;
 function convertUnits(scale: Scale, units: bigint | number | null | undefined): number | undefined;
 function convertUnits(scale: Scale, units: bigint | number | null | undefined): number | undefined {
@@ -213,7 +219,9 @@ export class Converter {
   /** An order's `id` is its client order id, which a replacement and the firing of a trigger order keep. */
   convertOrder(order: OrderFields, fields: Partial<ccxt.Order> = {}): ccxt.Order {
     const { price, quantity } = this.client.getMarket(order.market);
-    const { filledQuantity: filled, restingQuantity: resting, cancelledQuantity: cancelled } = order;
+    const { filledQuantity: filled, restingQuantity: resting } = order;
+    // A reduce-only order can rest with less than was requested. The state has no record of the excess.
+    const cancelled = resting > 0n ? 0n : order.cancelledQuantity;
     // A reduction keeps the order's row in the history, and so its `originalQuantity`.
     const isRemainderUnknown = order.status === "cancelled" && (cancelled ?? null) === null;
     const amount =
@@ -228,11 +236,7 @@ export class Converter {
       amount: convertUnits(quantity, amount),
       filled: convertUnits(quantity, filled),
       remaining: convertUnits(quantity, amount === null || filled === null ? null : amount - filled),
-      cost: convertUnits(this.client.collateral, order.filledNotional),
-      average:
-        order.filledNotional && filled
-          ? Number(order.filledNotional) / Number(filled) / 10 ** price.decimals
-          : undefined,
+      ...this.convertCost(order.market, filled, order.filledNotional),
       timeInForce: Object.entries(TIMES_IN_FORCE).find(([, name]) => name === timeInForce)?.[0],
       postOnly: order.isPostOnly ?? (timeInForce ? timeInForce === "post_only" : undefined),
       reduceOnly: order.isReduceOnly ?? undefined,
@@ -241,11 +245,21 @@ export class Converter {
     });
   }
 
-  convertTriggerOrder(order: TriggerOrderInfo, status: string, timeMs?: bigint): ccxt.Order {
+  /** `fills` is null if the order's earlier firings are unknown. */
+  convertTriggerOrder(
+    order: TriggerOrderInfo,
+    status: string,
+    timeMs: bigint | undefined,
+    fills: EarlierFills | null,
+  ): ccxt.Order {
     const { price, quantity } = this.client.getMarket(order.market);
-    const [amount, triggerPrice] = [convertUnits(quantity, order.quantity), convertUnits(price, order.triggerPrice)];
+    const triggerPrice = convertUnits(price, order.triggerPrice);
     return this.finishOrder(order, {
-      ...{ ...this.convertTime(timeMs), status, amount, filled: 0, remaining: amount, triggerPrice },
+      ...{ ...this.convertTime(timeMs), status, triggerPrice },
+      amount: convertUnits(quantity, order.quantity === null ? null : order.quantity + (fills?.quantity ?? 0n)),
+      filled: convertUnits(quantity, fills?.quantity),
+      remaining: convertUnits(quantity, order.quantity),
+      ...(fills?.quantity ? this.convertCost(order.market, fills.quantity, fills.notional) : {}),
       [order.kind === "stop_loss" ? "stopLossPrice" : "takeProfitPrice"]: triggerPrice,
       type: order.limitPrice === null ? "market" : "limit",
       price: convertUnits(price, order.limitPrice),
@@ -281,6 +295,14 @@ export class Converter {
   convertTime(timeMs: bigint | undefined): { timestamp: number | undefined; datetime: string | undefined } {
     const timestamp = timeMs === undefined ? undefined : Number(timeMs);
     return { timestamp, datetime: this.exchange.iso8601(timestamp) };
+  }
+
+  private convertCost(market: number, filled: bigint | null, notional: bigint | null | undefined) {
+    const { decimals } = this.client.getMarket(market).price;
+    return {
+      cost: convertUnits(this.client.collateral, notional),
+      average: notional && filled ? Number(notional) / Number(filled) / 10 ** decimals : undefined,
+    };
   }
 
   /** `safeOrder` would derive a cost and an average from the limit price, so it only adds the absent members. */

@@ -24,6 +24,7 @@ import { makeInfo, type OrderFields } from "./converter.js";
 import { makeOrderAction, type OrderParameters } from "./order-actions.js";
 import { fetchOpenOrders, fetchPlacedOrderStatus } from "./order-lookup.js";
 import { ExchangeQueries, type TriggerParameters } from "./queries.js";
+import { convertTrigger } from "./trigger-firings.js";
 
 /** ccxt's TICK_SIZE, which it does not export. */
 const TICK_SIZE_PRECISION_MODE = 4;
@@ -40,12 +41,12 @@ const CAPABILITIES =
  * and `previous` is the order's status before a replacement.
  */
 function convertResult(
-  { converter, orders: cache }: Context,
+  context: Context,
   result: Result,
   fields: Partial<OrderFields> = {},
   previous?: OrderStatus,
 ): ccxt.Order {
-  const { events, timeMs } = result;
+  const [{ converter, orders: cache }, { events, timeMs }] = [context, result];
   cache.recordResult(result);
   const fills = events.filter((event) => event.type === "fill");
   const sumFills = (getValue: (fill: Fill) => bigint) => fills.reduce((sum, fill) => sum + getValue(fill), 0n);
@@ -54,10 +55,10 @@ function convertResult(
     if (!("actionIndex" in event) || event.actionIndex !== 0) continue;
     if (event.type === "trigger_order_placed" || event.type === "trigger_order_cancelled") {
       const status = event.type === "trigger_order_placed" ? "open" : "canceled";
-      return converter.convertTriggerOrder(event.order, status, cache.triggerTimesMs.get(event.order.triggerId));
+      return convertTrigger(context, event.order, status);
     }
     if (event.type !== "order_cancelled" && event.type !== "order_placed" && event.type !== "order_replaced") continue;
-    const order = { ...fields, ...event, createdTimeMs: cache.orderTimesMs.get(event.orderId) ?? undefined };
+    const order = { ...fields, ...event, createdTimeMs: cache.orderTimesMs.get(event.orderId) };
     if (event.type === "order_cancelled")
       return converter.convertOrder({ ...order, filledQuantity: null, restingQuantity: 0n, status: "cancelled" });
     const { filledQuantity, restingQuantity } = event;

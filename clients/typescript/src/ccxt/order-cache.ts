@@ -1,5 +1,7 @@
 /** What an instance has learned about its account's orders, and the state does not tell without a further query. */
 
+import type { TriggerOrderInfo } from "../encoding/records.js";
+import type { TriggerRecord } from "../queries/unverified.js";
 import type { Result } from "../requests/outcomes.js";
 
 const MAX_ENTRY_COUNT = 100_000;
@@ -16,14 +18,30 @@ class BoundedMap<Key, Value> extends Map<Key, Value> {
 export class OrderCache {
   /** By client order id, the order that was last placed or listed. Another program can have reused the id since. */
   readonly knownOrders = new BoundedMap<bigint, { market: number; isTrigger: boolean }>();
-  /** By order id. Null if the nodes have pruned the placement. */
-  readonly orderTimesMs = new BoundedMap<bigint, bigint | null>();
+  /** By order id. */
+  readonly orderTimesMs = new BoundedMap<bigint, bigint>();
+  /** By order id, the trigger order that has placed it. */
+  readonly orderTriggers = new BoundedMap<bigint, TriggerOrderInfo>();
+  /** By order id, the local time at which no endpoint has served its placement. */
+  readonly prunedTimesMs = new BoundedMap<bigint, number>();
   /** By trigger id. No query returns the time of a trigger order's placement. */
   readonly triggerTimesMs = new BoundedMap<bigint, bigint>();
+  /** By trigger id, the firing that has armed it again, or null for an order's first trigger id. */
+  readonly previousFirings = new BoundedMap<bigint, TriggerRecord | null>();
+  /** By the id of an ended trigger order, the one that continues it, or null. */
+  readonly nextTriggers = new BoundedMap<bigint, TriggerOrderInfo | null>();
+  readonly firedTriggerIds = new BoundedMap<bigint, true>();
+  /** By the order id of each of `previousFirings` that has a fill. */
+  readonly firingNotionals = new BoundedMap<bigint, bigint | null>();
+  /** The running search for the history of open orders. It can outlast the call that has started it. */
+  historySearch: Promise<unknown> | undefined;
 
   recordResult({ events, timeMs }: Result): void {
     for (const event of events) {
-      if (event.type === "trigger_order_placed") this.triggerTimesMs.set(event.order.triggerId, timeMs);
+      if (event.type === "trigger_order_placed") {
+        this.triggerTimesMs.set(event.order.triggerId, timeMs);
+        this.previousFirings.set(event.order.triggerId, null);
+      }
       if (event.type !== "order_placed" && event.type !== "order_replaced") continue;
       if (event.type === "order_placed" || event.orderId !== event.oldOrderId)
         this.orderTimesMs.set(event.orderId, timeMs);

@@ -5,17 +5,27 @@ import type { Client } from "../client.js";
 import { bytesToHex } from "../encoding/bytes.js";
 import type { TriggerOrderInfo } from "../encoding/records.js";
 import { HistoryUnavailableError, UnavailableError } from "../errors.js";
+import { fetchJson, formatUrl, type Parameters } from "../network/http.js";
 import { fetchOrderStatus, type OrderStatus, type TriggerRecord } from "../queries/unverified.js";
 import type { Account, Order } from "../state/results.js";
 import type { Context } from "./connection.js";
-import { fetchRetainedPage } from "./paging.js";
+import type { OrderCache } from "./order-cache.js";
+import { addEarlierFills, convertTrigger, listEarlierFirings, loadEarlierFirings } from "./trigger-firings.js";
 
-const CREATIONS_SHAPE = { orders: [{ orderId: "u64", createdTimeMs: "u64" }], nextCursor: "string?" } as const;
-const MIN_CREATIONS_PER_PAGE = 16;
+const CREATIONS_SHAPE = {
+  orders: [{ orderId: "u64", createdTimeMs: "u64", trigger: "TriggerOrderInfo?" }],
+  nextCursor: "string?",
+} as const;
+/** A page has this many rows for each order that is sought. */
+const CREATIONS_PER_ORDER = 64;
 const MAX_CREATIONS_PER_PAGE = 1000;
 /** Most orders are recent, so the search goes back by growing strides before it bisects. */
 const FIRST_STRIDE_MS = 10_000;
 const STRIDE_FACTOR = 8;
+/** An endpoint with a longer history can have been unreachable. */
+const PRUNED_RETRY_DELAY_MS = 60_000;
+/** The longest time for which a proof of the open orders waits for their history. */
+const MAX_HISTORY_WAIT_MS = 1000;
 
 export interface OpenOrders {
   account: Account;
@@ -38,25 +48,50 @@ export async function fetchOpenOrders(context: Context): Promise<OpenOrders> {
   return { account, orders, triggerOrders };
 }
 
+/** Returns null if no endpoint serves the page. */
+async function fetchCreations({ client: { endpoints } }: Context, account: Account, parameters: Parameters) {
+  const path = `/v1/accounts/${bytesToHex(account.owner)}/order-history`;
+  const allParameters = { ...parameters, min_height: endpoints.verifier.head.height };
+  try {
+    return await endpoints.runHedged((url, signal) =>
+      fetchJson(CREATIONS_SHAPE, formatUrl(url, path, allParameters), signal),
+    );
+  } catch (error) {
+    if (error instanceof HistoryUnavailableError) return null;
+    throw error;
+  }
+}
+
+/** True if an endpoint has the order history of `timeMs`, so that each pruned placement is earlier. */
+export async function isHistoryRetained(context: Context, account: Account, timeMs: number): Promise<boolean> {
+  return (await fetchCreations(context, account, { start_ms: timeMs, end_ms: timeMs + 1, limit: 1 })) !== null;
+}
+
+function needsTimeSearch({ orderTimesMs, prunedTimesMs }: OrderCache, orderId: bigint): boolean {
+  return !orderTimesMs.has(orderId) && Date.now() >= (prunedTimesMs.get(orderId) ?? 0) + PRUNED_RETRY_DELAY_MS;
+}
+
 /**
  * Adds the placement times of the ascending `orderIds` to the cache. Order ids ascend with time, so it bisects the
  * order history, and skips each range without one of them. No order is from after `endMs`.
  */
 export async function loadOrderTimes(context: Context, account: Account, orderIds: bigint[], endMs = Infinity) {
-  const { orderTimesMs } = context.orders;
-  const path = `/v1/accounts/${bytesToHex(account.owner)}/order-history`;
+  const { orderTimesMs, orderTriggers, prunedTimesMs } = context.orders;
 
   /** Returns the highest order id in the range, or 0. */
   async function searchRange(start: number, end: number, ids: bigint[], strideMs: number): Promise<bigint> {
     if (ids.length === 0 || start >= end) return 0n;
-    const limit = Math.min(MIN_CREATIONS_PER_PAGE + ids.length, MAX_CREATIONS_PER_PAGE);
+    const limit = Math.min(CREATIONS_PER_ORDER * ids.length, MAX_CREATIONS_PER_PAGE);
     const range = { start_ms: start, end_ms: end === Infinity ? undefined : end, limit };
     let [highestId, cursor, unreadEnd, missingIds] = [0n, undefined as string | undefined, end, ids];
     // A range can only be split between two timestamps, so the first one is read whole.
     for (let firstTimeMs: bigint | undefined; unreadEnd === end;) {
-      const page = await fetchRetainedPage(context.client.endpoints, CREATIONS_SHAPE, path, { ...range, cursor });
+      const page = await fetchCreations(context, account, { ...range, cursor });
       const [first, last] = [page?.orders[0], page?.orders.at(-1)];
-      for (const { orderId, createdTimeMs } of page?.orders ?? []) orderTimesMs.set(orderId, createdTimeMs);
+      for (const { orderId, createdTimeMs, trigger } of page?.orders ?? []) {
+        orderTimesMs.set(orderId, createdTimeMs);
+        if (trigger) orderTriggers.set(orderId, trigger);
+      }
       [highestId, firstTimeMs] = [highestId || (first?.orderId ?? 0n), firstTimeMs ?? first?.createdTimeMs];
       if (last) missingIds = missingIds.filter((id) => id < last.orderId);
       if (!page?.nextCursor || page.nextCursor === cursor || missingIds.length === 0) return highestId;
@@ -70,15 +105,62 @@ export async function loadOrderTimes(context: Context, account: Account, orderId
     return highestId;
   }
 
-  const unknownIds = orderIds.filter((id) => !orderTimesMs.has(id));
+  const unknownIds = orderIds.filter((id) => needsTimeSearch(context.orders, id));
+  await searchRange(0, endMs + 1, unknownIds, FIRST_STRIDE_MS);
+  for (const id of unknownIds) if (!orderTimesMs.has(id)) prunedTimesMs.set(id, Date.now());
+}
+
+/** A failure of the history must not hide the orders. */
+function ignoreUnavailableHistory(error: unknown): void {
+  if (!(error instanceof UnavailableError)) throw error;
+}
+
+/** Caches the placement times and earlier firings of open orders. Returns false if that lasts beyond `deadlineMs`. */
+async function waitForHistory(context: Context, openOrders: OpenOrders, deadlineMs: number): Promise<boolean> {
+  const [cache, { account, triggerOrders }] = [context.orders, openOrders];
+  const orderIds = openOrders.orders.map(({ orderId }) => orderId);
+  const listTriggers = () => [...triggerOrders, ...orderIds.flatMap((id) => cache.orderTriggers.get(id) ?? [])];
+  const isComplete = () =>
+    !orderIds.some((id) => needsTimeSearch(cache, id)) &&
+    listTriggers().every((order) => listEarlierFirings(cache, order));
+  const searchHistory = async () => {
+    await loadOrderTimes(context, account, orderIds);
+    await loadEarlierFirings(context, account, listTriggers());
+  };
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const timeout = new Promise<false>((resolve) => (timer = setTimeout(resolve, deadlineMs - Date.now(), false)));
   try {
-    await searchRange(0, endMs + 1, unknownIds, FIRST_STRIDE_MS);
-  } catch (error) {
-    // A failure of the history must not hide the orders.
-    if (error instanceof UnavailableError) return;
-    throw error;
+    for (let isOwnSearch = false; !isOwnSearch && !isComplete();) {
+      isOwnSearch = !cache.historySearch;
+      cache.historySearch ??= searchHistory().finally(() => (cache.historySearch = undefined));
+      if (!(await Promise.race([cache.historySearch.then(() => true), timeout]))) return false;
+    }
+    return true;
+  } finally {
+    clearTimeout(timer);
   }
-  for (const id of unknownIds) orderTimesMs.set(id, orderTimesMs.get(id) ?? null);
+}
+
+/**
+ * Returns the open orders that `selectOrders` keeps, while their proof is current. A long search of their history
+ * continues for later calls. With `needsTimes`, this call waits for it, and then fetches a new proof.
+ */
+export async function fetchOpenOrdersWithHistory(
+  context: Context,
+  selectOrders: (openOrders: OpenOrders) => OpenOrders,
+  needsTimes: boolean,
+): Promise<OpenOrders> {
+  const callDeadlineMs = Date.now() + context.timeoutMs;
+  for (;;) {
+    const openOrders = selectOrders(await fetchOpenOrders(context));
+    const proofExpiryMs = Number(openOrders.account.timeMs) + context.client.endpoints.settings.maxProofAgeMs;
+    const deadlineMs = Math.min(Date.now() + MAX_HISTORY_WAIT_MS, proofExpiryMs, callDeadlineMs);
+    const completion = waitForHistory(context, openOrders, deadlineMs);
+    if (!needsTimes) await completion.catch(ignoreUnavailableHistory);
+    if (!needsTimes || (await completion)) return openOrders;
+    if (Date.now() >= callDeadlineMs || !(await waitForHistory(context, openOrders, callDeadlineMs)))
+      throw new ccxt.RequestTimeout(`furrow: the open orders' timestamps took over ${context.timeoutMs} ms; retry`);
+  }
 }
 
 /** Unlike `Client.fetchOrderStatus`, it omits waiting trigger orders, and so fetches no proof of the account. */
@@ -91,12 +173,13 @@ export function fetchPlacedOrderStatus({ client }: Context, clientOrderId: bigin
 export async function fetchLatestOrder(context: Context, clientOrderId: bigint): Promise<[ccxt.Order, number]> {
   const { client, converter, orders: cache } = context;
   const account = await context.fetchOwnAccount();
-  const convertTrigger = async (order: TriggerOrderInfo, status: string): Promise<[ccxt.Order, number]> => {
+  const loadTrigger = async (order: TriggerOrderInfo, status: string): Promise<[ccxt.Order, number]> => {
     await context.resolveMarket(order.market);
-    return [converter.convertTriggerOrder(order, status, cache.triggerTimesMs.get(order.triggerId)), order.market];
+    await loadEarlierFirings(context, account, [order]).catch(ignoreUnavailableHistory);
+    return [convertTrigger(context, order, status), order.market];
   };
   const waitingTrigger = account.triggerOrders.find((order) => order.clientOrderId === clientOrderId);
-  if (waitingTrigger) return convertTrigger(waitingTrigger, "open");
+  if (waitingTrigger) return loadTrigger(waitingTrigger, "open");
 
   // A node that has pruned cannot deny an order, but its retained blocks can have a trigger order with this id.
   const answer = await fetchPlacedOrderStatus(context, clientOrderId).catch((error: unknown) => {
@@ -106,7 +189,7 @@ export async function fetchLatestOrder(context: Context, clientOrderId: bigint):
   const order = answer instanceof Error ? null : answer;
   const record = order?.status === "open" ? null : await findLaterTrigger(client, account, clientOrderId, order);
   if (record && record.status !== "fired")
-    return convertTrigger(record.order, record.status === "cancelled" ? "canceled" : "rejected");
+    return loadTrigger(record.order, record.status === "cancelled" ? "canceled" : "rejected");
   const latestOrder = record?.orderId && !order ? await client.fetchOrderStatusById(record.orderId) : order;
   if (!latestOrder)
     throw answer instanceof Error
@@ -115,9 +198,11 @@ export async function fetchLatestOrder(context: Context, clientOrderId: bigint):
 
   const { orderId, market, closedTimeMs } = latestOrder;
   await context.resolveMarket(market);
-  await loadOrderTimes(context, account, [orderId], Number(closedTimeMs ?? Infinity));
-  const createdTimeMs = cache.orderTimesMs.get(orderId) ?? undefined;
-  return [converter.convertOrder({ ...latestOrder, createdTimeMs }), market];
+  await loadOrderTimes(context, account, [orderId], Number(closedTimeMs ?? Infinity)).catch(ignoreUnavailableHistory);
+  const trigger = record?.orderId === orderId ? record.order : cache.orderTriggers.get(orderId);
+  if (trigger) await loadEarlierFirings(context, account, [trigger]);
+  const fields = { ...latestOrder, createdTimeMs: cache.orderTimesMs.get(orderId) };
+  return [converter.convertOrder(addEarlierFills(cache, fields, trigger)), market];
 }
 
 /** Returns the latest ended trigger order with `clientOrderId`, unless `closedOrder` has ended after it. */

@@ -16,6 +16,7 @@ const ROWS_PER_READ = 64;
 
 export interface Row {
   timestamp?: number;
+  info?: unknown;
 }
 
 /** `rows` descend, and are all those from `coveredStart` to the end of the range that was read. */
@@ -91,8 +92,8 @@ async function appendRows<T extends Row>(rows: AsyncIterable<T>, limit: number, 
 }
 
 /**
- * Returns the first `limit` of the descending `rows`, ascending. The page ends early where the nodes' history does.
- * An empty one would deny the earlier rows, so that is an error.
+ * Returns the first `limit` of the descending `rows`, ascending. If the nodes' history ends the page early, each row has
+ * `info.isPageComplete: false`. An empty page could not say so, so that is an error.
  */
 export async function takeLatestRows<T extends Row>(rows: AsyncIterable<T>, limit: number): Promise<T[]> {
   const selected: T[] = [];
@@ -100,6 +101,7 @@ export async function takeLatestRows<T extends Row>(rows: AsyncIterable<T>, limi
     await appendRows(rows, limit, selected);
   } catch (error) {
     if (!(error instanceof HistoryUnavailableError) || selected.length === 0) throw error;
+    return selected.reverse().map((row) => ({ ...row, info: { ...(row.info as object), isPageComplete: false } }));
   }
   return selected.reverse();
 }

@@ -1,7 +1,6 @@
 /** The methods of the ccxt class that only read. */
 
 import * as ccxt from "ccxt";
-import { HistoryUnavailableError } from "../errors.js";
 import type { Market } from "../market.js";
 import { fetchTradeHistory, makeFillHistory } from "../queries/history.js";
 import { type CandleInterval, checkInterval } from "../queries/unverified.js";
@@ -23,8 +22,9 @@ import {
 import { CandleReader } from "./candles.js";
 import { ConnectedExchange, type Context } from "./connection.js";
 import { FillReader } from "./fills.js";
-import { fetchLatestOrder, fetchOpenOrders, loadOrderTimes } from "./order-lookup.js";
+import { fetchLatestOrder, fetchOpenOrdersWithHistory, isHistoryRetained, type OpenOrders } from "./order-lookup.js";
 import { getTimestamp, selectStatementRows } from "./paging.js";
+import { addEarlierFills, convertFiredOrder, convertTrigger, loadEarlierFirings } from "./trigger-firings.js";
 
 const DEFAULT_ROW_LIMIT = 100;
 const DEFAULT_CANDLE_LIMIT = 500;
@@ -37,11 +37,11 @@ export interface TriggerParameters {
 async function* convertRows<T extends { market: number | null }, U>(
   context: Context,
   rows: AsyncIterable<T>,
-  convertRow: (row: T) => U[],
+  convertRow: (row: T) => U[] | Promise<U[]>,
 ): AsyncGenerator<U, void> {
   for await (const row of rows) {
     if (row.market !== null) await context.resolveMarket(row.market);
-    yield* convertRow(row);
+    yield* await convertRow(row);
   }
 }
 
@@ -49,28 +49,16 @@ function parseRowRange(since: ccxt.Int, limit: ccxt.Int, params: RangeParameters
   return parseRange(since, parseLimit(limit, DEFAULT_ROW_LIMIT), params);
 }
 
-function hasTimeFilter({ since, until }: Range): boolean {
-  return (since ?? 0) > 0 || until !== Infinity;
-}
-
-function filterOpenOrders(orders: ccxt.Order[], range: Range): ccxt.Order[] {
-  const { since, until, limit } = range;
-  const undatedTrigger = orders.find((order) => order.timestamp === undefined && order.triggerPrice !== undefined);
-  if (hasTimeFilter(range) && undatedTrigger) {
-    throw new ccxt.NotSupported(
-      `furrow: no node reports when trigger order ${undatedTrigger.id} was placed; omit since and until, or pass trigger: false`,
-    );
-  }
-  const undatedOrder = orders.find((order) => order.timestamp === undefined);
-  if (hasTimeFilter(range) && undatedOrder)
-    throw new HistoryUnavailableError(`the nodes lack the placement of order ${undatedOrder.id}; omit since and until`);
+/** An order without a timestamp can be in any range, so it is always listed. */
+function filterOpenOrders(orders: ccxt.Order[], { since, until, limit }: Range): ccxt.Order[] {
+  const undatedOrders = orders.filter(({ timestamp }) => timestamp === undefined);
   const selected = orders
-    .filter((order) => getTimestamp(order) >= (since ?? 0) && getTimestamp(order) <= until)
+    .filter(({ timestamp }) => timestamp !== undefined && timestamp >= (since ?? 0) && timestamp <= until)
     .sort((first, second) => getTimestamp(first) - getTimestamp(second));
-  const lastTimestamp = getTimestamp(selected[limit - 1] ?? selected.at(-1));
-  if (since !== undefined) return selected.filter((order) => getTimestamp(order) <= lastTimestamp);
-  const firstTimestamp = getTimestamp(selected[selected.length - limit]);
-  return selected.filter((order) => getTimestamp(order) >= firstTimestamp);
+  const firstTimestamp = since ?? getTimestamp(selected[selected.length - limit]);
+  const lastTimestamp = since === undefined ? until : (selected[limit - 1]?.timestamp ?? until);
+  const isInPage = (order: ccxt.Order) => getTimestamp(order) >= firstTimestamp && getTimestamp(order) <= lastTimestamp;
+  return [...undatedOrders, ...selected.filter(isInPage)];
 }
 
 export class ExchangeQueries extends ConnectedExchange {
@@ -183,17 +171,27 @@ export class ExchangeQueries extends ConnectedExchange {
       checkBoolean("trigger", trigger);
       const range = parseRange(since, parseLimit(limit, Infinity), rangeParameters);
       const market = await this.findMarket(context, symbol);
-      const { account, orders, triggerOrders } = await fetchOpenOrders(context);
       const isInMarket = (order: { market: number }) => !market || order.market === market.index;
-      const restingOrders = trigger === true ? [] : orders.filter(isInMarket);
-      const orderIds = restingOrders.map(({ orderId }) => orderId);
-      await loadOrderTimes(context, account, orderIds);
+      const selectOrders = (openOrders: OpenOrders) => ({
+        account: openOrders.account,
+        orders: trigger === true ? [] : openOrders.orders.filter(isInMarket),
+        triggerOrders: trigger === false ? [] : openOrders.triggerOrders.filter(isInMarket),
+      });
+      const needsTimes = !!range.since || range.until !== Infinity || range.limit !== Infinity;
+      const { account, orders, triggerOrders } = await fetchOpenOrdersWithHistory(context, selectOrders, needsTimes);
+      const isDated = ({ orderId }: { orderId: bigint }) => cache.orderTimesMs.has(orderId);
+      const omitsPruned =
+        !!range.since && !orders.every(isDated) && (await isHistoryRetained(context, account, range.since));
       const rows = [
-        ...(trigger === false ? [] : triggerOrders.filter(isInMarket)).map((order) =>
-          converter.convertTriggerOrder(order, "open", cache.triggerTimesMs.get(order.triggerId)),
-        ),
-        ...restingOrders.map((order) =>
-          converter.convertOrder({ ...order, createdTimeMs: cache.orderTimesMs.get(order.orderId) ?? undefined }),
+        ...triggerOrders.map((order) => convertTrigger(context, order, "open")),
+        ...(omitsPruned ? orders.filter(isDated) : orders).map((order) =>
+          converter.convertOrder(
+            addEarlierFills(
+              cache,
+              { ...order, createdTimeMs: cache.orderTimesMs.get(order.orderId) },
+              cache.orderTriggers.get(order.orderId),
+            ),
+          ),
         ),
       ];
       return filterOpenOrders(rows, range);
@@ -226,18 +224,20 @@ export class ExchangeQueries extends ConnectedExchange {
   ): Promise<ccxt.Order[]> {
     return this.runCall(async (context) => {
       const [range, market] = [parseRowRange(since, limit, params), await this.findMarket(context, symbol)];
-      const { triggerOrders } = await context.fetchOwnAccount();
+      const account = await context.fetchOwnAccount();
       const orders = await this.selectOrders(context, market, range, undefined);
       if (range.since !== undefined || range.until !== Infinity) return orders;
-      const firedIds = new Set(
-        orders.map(({ info }) => (info as { trigger?: ccxt.Dict }).trigger?.triggerId as unknown),
+      // A row has the trigger order that has placed it, or the waiting one that continues it.
+      const listedIds = new Set(
+        orders.map(
+          ({ info }) => ((info as { trigger?: ccxt.Dict }).trigger ?? (info as ccxt.Dict)).triggerId as unknown,
+        ),
       );
-      const waitingOrders = triggerOrders
-        .filter((order) => (!market || order.market === market.index) && !firedIds.has(String(order.triggerId)))
-        .map((order) =>
-          context.converter.convertTriggerOrder(order, "open", context.orders.triggerTimesMs.get(order.triggerId)),
-        );
-      return [...orders, ...waitingOrders];
+      const waitingOrders = account.triggerOrders.filter(
+        (order) => (!market || order.market === market.index) && !listedIds.has(String(order.triggerId)),
+      );
+      await loadEarlierFirings(context, account, waitingOrders);
+      return [...orders, ...waitingOrders.map((order) => convertTrigger(context, order, "open"))];
     });
   }
 
@@ -316,11 +316,12 @@ export class ExchangeQueries extends ConnectedExchange {
   ): Promise<ccxt.Order[]> {
     return selectStatementRows(range, (times) =>
       // A replaced order continues in a later row.
-      convertRows(context, context.client.iterateOrderHistory({ market, ...times }), (order) =>
-        order.status !== "replaced" && order.status === (status ?? order.status)
-          ? [context.converter.convertOrder(order)]
-          : [],
-      ),
+      convertRows(context, context.client.iterateOrderHistory({ market, ...times }), (order) => {
+        if (order.status === "replaced" || order.status !== (status ?? order.status)) return [];
+        return order.trigger
+          ? convertFiredOrder(context, order, order.trigger)
+          : [context.converter.convertOrder(order)];
+      }),
     );
   }
 }

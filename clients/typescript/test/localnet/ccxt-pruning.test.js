@@ -1,4 +1,4 @@
-/** The validators have pruned the only fill of the account of `pruned.key`, in market 0, and prune no further. */
+/** The validators have pruned the only fill and the placement of the open order of `pruned.key`, and prune no further. */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
@@ -20,7 +20,13 @@ test("retained trades and orders are served, and a pruned range is refused with 
     assert.deepEqual([(await taker[method](SYMBOL, since)).length, (await taker[method](SYMBOL)).length], [1, 1]);
     await assert.rejects(taker[method](SYMBOL, 1), isRefusal);
   }
-  assert.equal((await taker.fetchOrders(SYMBOL)).length, 1);
+  const orders = await taker.fetchOrders(SYMBOL);
+  assert.deepEqual(
+    orders.map(({ info }) => info.isPageComplete),
+    [false],
+  );
+  const listOpenTimes = async (start) => (await taker.fetchOpenOrders(SYMBOL, start)).map(({ timestamp }) => timestamp);
+  assert.deepEqual([await listOpenTimes(1), await listOpenTimes(since)], [[undefined], []]);
   await assert.rejects(taker.fetchOHLCV(SYMBOL, "1m", 1), isRefusal);
   assertMembers(await taker.fetchTicker(SYMBOL), { markPrice: 1000, baseVolume: undefined });
 

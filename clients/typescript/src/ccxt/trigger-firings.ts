@@ -1,0 +1,139 @@
+/** Joins the firings of a reduce-only trigger order, which the chain arms again with a new trigger id for its remainder. */
+
+import type * as ccxt from "ccxt";
+import type { TriggerOrderInfo } from "../encoding/records.js";
+import { HistoryUnavailableError } from "../errors.js";
+import type { OrderRecord, TriggerRecord } from "../queries/unverified.js";
+import type { Account } from "../state/results.js";
+import type { Context } from "./connection.js";
+import type { EarlierFills, OrderFields } from "./converter.js";
+import type { OrderCache } from "./order-cache.js";
+
+/** No event links the two. The chain keeps the terms, and sets the trigger price one tick beyond the mark price. */
+function isRearmedAs(record: TriggerRecord, next: TriggerOrderInfo): boolean {
+  const { order, markPrice } = record;
+  const hasRemainder = record.status === "rejected" || (record.status === "fired" && record.cancelReason !== null);
+  const firesOnRise = (order.kind === "stop_loss") === (order.side === "buy");
+  const terms = ["market", "side", "kind", "limitPrice", "maxSlippagePpm", "isReduceOnly"] as const;
+  return (
+    hasRemainder &&
+    order.isReduceOnly &&
+    terms.every((name) => order[name] === next[name]) &&
+    markPrice !== null &&
+    next.triggerPrice === markPrice + (firesOnRise ? 1 : -1)
+  );
+}
+
+/** Returns the cached firings before `trigger`, from the latest, or null if they are unknown. */
+export function listEarlierFirings(cache: OrderCache, trigger: TriggerOrderInfo): TriggerRecord[] | null {
+  const firings: TriggerRecord[] = [];
+  if (!trigger.isReduceOnly) return firings;
+  let firing = cache.previousFirings.get(trigger.triggerId);
+  for (; firing; firing = cache.previousFirings.get(firing.order.triggerId)) firings.push(firing);
+  return firing === null ? firings : null;
+}
+
+/** Reads the trigger history from the latest record until `isComplete`, and caches the links between firings. */
+async function scanTriggerHistory(context: Context, account: Account, isComplete: () => boolean): Promise<void> {
+  const { client, orders: cache } = context;
+  const laterTriggers = new Map(account.triggerOrders.map((order) => [order.clientOrderId, order]));
+  try {
+    for await (const record of client.iterateTriggerHistory()) {
+      const { order, orderId } = record;
+      if (record.status === "fired") cache.firedTriggerIds.set(order.triggerId, true);
+      const later = laterTriggers.get(order.clientOrderId);
+      if (later && later.triggerId > order.triggerId) {
+        const isRearmed = cache.previousFirings.get(later.triggerId) !== null && isRearmedAs(record, later);
+        if (isRearmed && orderId !== null && record.filledQuantity > 0n && !cache.firingNotionals.has(orderId))
+          cache.firingNotionals.set(orderId, (await client.fetchOrderStatusById(orderId))?.filledNotional ?? null);
+        cache.previousFirings.set(later.triggerId, isRearmed ? record : null);
+        if (isRearmed) cache.nextTriggers.set(order.triggerId, later);
+      }
+      // The successor of a record that is later than `account` can be waiting, and absent from it.
+      if (record.height <= account.height && !cache.nextTriggers.has(order.triggerId))
+        cache.nextTriggers.set(order.triggerId, null);
+      laterTriggers.set(order.clientOrderId, order);
+      if (isComplete()) return;
+    }
+  } catch (error) {
+    if (!(error instanceof HistoryUnavailableError)) throw error;
+  }
+  for (const { triggerId } of laterTriggers.values())
+    if (!cache.previousFirings.has(triggerId)) cache.previousFirings.set(triggerId, null);
+}
+
+/** Caches the firings before each of `triggers`, which must have ended or be waiting in `account`. */
+export async function loadEarlierFirings(context: Context, account: Account, triggers: TriggerOrderInfo[]) {
+  let unknownTriggers = triggers;
+  const isComplete = () => {
+    unknownTriggers = unknownTriggers.filter((trigger) => !listEarlierFirings(context.orders, trigger));
+    return unknownTriggers.length === 0;
+  };
+  if (!isComplete()) await scanTriggerHistory(context, account, isComplete);
+}
+
+function sumEarlierFills(cache: OrderCache, trigger: TriggerOrderInfo): EarlierFills | null {
+  const firings = listEarlierFirings(cache, trigger);
+  if (!firings) return null;
+  const fills: EarlierFills = { quantity: 0n, notional: 0n };
+  for (const { orderId, filledQuantity } of firings.filter((firing) => firing.filledQuantity > 0n)) {
+    const notional = cache.firingNotionals.get(orderId ?? 0n) ?? null;
+    fills.quantity += filledQuantity;
+    fills.notional = fills.notional === null || notional === null ? null : fills.notional + notional;
+  }
+  return fills;
+}
+
+/** Converts a trigger order that has not fired, with the cached fills and time of its earlier firings. */
+export function convertTrigger(context: Context, trigger: TriggerOrderInfo, status: string): ccxt.Order {
+  const { converter, orders: cache } = context;
+  const { triggerId } = listEarlierFirings(cache, trigger)?.at(-1)?.order ?? trigger;
+  const timeMs = cache.triggerTimesMs.get(triggerId);
+  return converter.convertTriggerOrder(trigger, status, timeMs, sumEarlierFills(cache, trigger));
+}
+
+/** Returns the order that `trigger` has placed, with the cached fills of its earlier firings. */
+export function addEarlierFills(cache: OrderCache, order: OrderFields, trigger?: TriggerOrderInfo): OrderFields {
+  const fills = trigger && sumEarlierFills(cache, trigger);
+  if (!fills?.quantity) return order;
+  const addAmounts = (first: bigint | null | undefined, second: bigint | null) =>
+    first === null || first === undefined || second === null ? null : first + second;
+  return {
+    ...order,
+    filledQuantity: addAmounts(order.filledQuantity, fills.quantity),
+    originalQuantity: addAmounts(order.originalQuantity, fills.quantity),
+    filledNotional: addAmounts(order.filledNotional, fills.notional),
+  };
+}
+
+/** Converts the row of an order that `trigger` has placed. It returns no element if a later row continues the order. */
+export async function convertFiredOrder(
+  context: Context,
+  order: OrderRecord,
+  trigger: TriggerOrderInfo,
+): Promise<ccxt.Order[]> {
+  const { converter, orders: cache } = context;
+  const findLastTrigger = () => {
+    let [last, hasLaterRow] = [trigger, false];
+    for (let next; (next = cache.nextTriggers.get(last.triggerId)); last = next)
+      hasLaterRow ||= cache.firedTriggerIds.has(next.triggerId);
+    return { last, hasLaterRow };
+  };
+  let account: Account | undefined;
+  const isWaiting = ({ triggerId }: TriggerOrderInfo) =>
+    account?.triggerOrders.some((other) => other.triggerId === triggerId);
+  const isComplete = () => {
+    if (!listEarlierFirings(cache, trigger)) return false;
+    if (!trigger.isReduceOnly || order.status !== "cancelled") return true;
+    const { last, hasLaterRow } = findLastTrigger();
+    return hasLaterRow || cache.nextTriggers.has(last.triggerId) || isWaiting(last) === true;
+  };
+  if (!isComplete()) account = await context.fetchOwnAccount();
+  if (account && !isComplete()) await scanTriggerHistory(context, account, isComplete);
+
+  const { last, hasLaterRow } = findLastTrigger();
+  if (hasLaterRow) return [];
+  if (last === trigger || !isWaiting(last)) return [converter.convertOrder(addEarlierFills(cache, order, trigger))];
+  // The row keeps its own time, by which the pages are ordered.
+  return [{ ...convertTrigger(context, last, "open"), ...converter.convertTime(order.createdTimeMs) }];
+}

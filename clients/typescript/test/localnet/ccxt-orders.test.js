@@ -1,0 +1,93 @@
+/** The quantities of ccxt's orders where the chain changes them, and the history of open orders. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { checkResult, Key } from "../../dist/index.js";
+import { assertMembers, openExchange, openFundedExchange } from "./ccxt-support.js";
+import { endpoints, openClient, readLocalnetFile } from "./support.js";
+
+async function publishPrice(context, market, price) {
+  for (const index of [0, 1, 2]) {
+    const oracle = openClient(context, { key: await Key.parseFile(readLocalnetFile(`keys/oracle-${index}.key`)) });
+    const prices = [{ market, price: 100 * price }];
+    checkResult(
+      await oracle.executeActions({ type: "update_oracle_prices", publishTimeMs: BigInt(Date.now()), prices }),
+    );
+  }
+}
+
+/** Returns two instances, of which `trader` is long by 1 in `symbol`. */
+async function openPosition(context, symbol) {
+  const [maker, trader] = [await openFundedExchange(context), await openFundedExchange(context)];
+  await maker.createLimitSellOrder(symbol, 1, 1000);
+  await trader.createMarketBuyOrder(symbol, 1);
+  return { maker, trader };
+}
+
+test("a stop-loss that is armed again is one order with all its fills", async (context) => {
+  const symbol = "M0/USD:USD";
+  const { maker, trader } = await openPosition(context, symbol);
+  const stop = { stopLossPrice: 998, clientOrderId: 7 };
+  const { timestamp } = await trader.createOrder(symbol, "market", "sell", 1, undefined, stop);
+  async function fireStop(price, bidAmount, expected) {
+    await maker.createLimitBuyOrder(symbol, bidAmount, price - 2);
+    await publishPrice(context, 0, price);
+    while (((await trader.fetchPositions())[0]?.contracts ?? 0) !== expected.remaining) await trader.sleep(50);
+    for (const exchange of [trader, openExchange(context, { privateKey: trader.privateKey })]) {
+      const lists = [await exchange.fetchOrders(symbol, timestamp), await exchange.fetchOrders(symbol)];
+      lists.push(await exchange[expected.remaining ? "fetchOpenOrders" : "fetchClosedOrders"](symbol, timestamp));
+      const orders = lists.flat().filter(({ id }) => id === "7");
+      assert.equal(orders.length, lists.length);
+      for (const order of [...orders, await exchange.fetchOrder("7")]) assertMembers(order, { amount: 1, ...expected });
+    }
+  }
+  await fireStop(997, 0.5, { status: "open", filled: 0.5, remaining: 0.5, cost: 497.5 });
+  assertMembers(await trader.fetchOrder("7"), { timestamp });
+  await fireStop(995, 0.25, { status: "open", filled: 0.75, remaining: 0.25, cost: 745.75 });
+  await fireStop(993, 0.25, { status: "closed", filled: 1, remaining: 0, cost: 993.5 });
+
+  await trader.createTriggerOrder(symbol, "market", "buy", 2, undefined, 1100, { clientOrderId: 7 });
+  assertMembers(await trader.fetchOrder("7"), { status: "open", amount: 2, filled: 0 });
+});
+
+test("a reduce-only order reports the quantity that rests", async (context) => {
+  const symbol = "M1/USD:USD";
+  const { trader } = await openPosition(context, symbol);
+  const order = await trader.createLimitSellOrder(symbol, 5, 1010, { reduceOnly: true });
+  for (const view of [order, await trader.fetchOrder(order.id)])
+    assertMembers(view, { status: "open", amount: 1, remaining: 1 });
+});
+
+/** Returns a new instance of an account with one open order. `interceptHistory` precedes each order history query. */
+async function openRestartedExchange(context, symbol, interceptHistory) {
+  const exchange = await openFundedExchange(context);
+  const order = await exchange.createLimitBuyOrder(symbol, 1, 900);
+  const fetchOriginal = fetch;
+  context.mock.method(globalThis, "fetch", async (url, init) => {
+    return (url.includes("/order-history") && (await interceptHistory(url))) || fetchOriginal(url, init);
+  });
+  return { exchange, order, restarted: openExchange(context, { privateKey: exchange.privateKey }) };
+}
+
+test("a stalled search of the timestamps neither holds nor outdates the open orders", async (context) => {
+  const symbol = "M2/USD:USD";
+  let resumeHistory;
+  const resumption = new Promise((resolve) => (resumeHistory = resolve));
+  const { exchange, order, restarted } = await openRestartedExchange(context, symbol, () => resumption);
+  const filteredOrders = restarted.fetchOpenOrders(symbol, order.timestamp);
+  assertMembers((await restarted.fetchOpenOrders(symbol))[0], { id: order.id, timestamp: undefined });
+  await exchange.cancelOrder(order.id);
+  // The instance verifies a height after the cancel, and the delay exceeds the wait of the filtered call's first proof.
+  while ((await restarted.fetchOpenOrders(symbol)).length > 0) await restarted.sleep(50);
+  await restarted.sleep(1500);
+  resumeHistory();
+  assert.deepEqual(await filteredOrders, []);
+});
+
+test("the timestamp of an open order comes from the only endpoint that has it", async (context) => {
+  const symbol = "M3/USD:USD";
+  const refusal = { code: "history_unavailable", message: "pruned" };
+  const refuseHistory = (url) => !url.startsWith(`${endpoints.at(-1)}/`) && Response.json(refusal, { status: 410 });
+  const { order, restarted } = await openRestartedExchange(context, symbol, refuseHistory);
+  assertMembers((await restarted.fetchOpenOrders(symbol, 1))[0], { id: order.id, timestamp: order.timestamp });
+});
