@@ -25,7 +25,18 @@ Replacing a validator that is no holder removes no complete copy, so it now need
 
 The gateway refuses a change that would wait, which gives the operator the cause and spares the replaced validator its drain. Leaders check again, for changes that were submitted together.
 
-Three limits remain. A faulty leader, or one of 0.5.0, can propose a signed change early. A validator that prunes counts as a holder of what it retains, so the only archive among the validators is not protected. And no node can keep an operator from
+It also counted a validator that prunes as a holder, so replacing the only *archive*, a validator without a retention limit, lost 1,294 heights (`replaced_archive_validator_loses_history`). Now no change replaces all complete archives.
+
+| How a validator learns who the archives are | Verdict |
+|---|---|
+| Ask every peer for its limits | A request and an answer on every link, also where nobody prunes |
+| Protect the validator with the longest retention | With different disk sizes, one validator could never be replaced, for heights that it prunes anyway |
+| **A validator with a limit sends a `HistoryRequest` without gaps on each link** | Chosen. 0.5.0 answers it as unavailable. |
+
+The cost: where all others prune, the archive's key is replaced only after another validator has copied its history, or after it has set a limit or disconnected. The claim is not verified, so a faulty validator can delay its own replacement
+there, until another validator runs without limits. Verifying it would not help, because a faulty validator can really hold the last copy.
+
+Three limits remain. A faulty leader, or one of 0.5.0, can propose a signed change early. A validator of 0.5.0, or a faulty one, counts as an archive whatever it retains. And no node can keep an operator from
 erasing its disk. The documented steps cover all three.
 
 ## Damaged results

@@ -58,3 +58,29 @@ def test_a_stopped_validator_is_replaced_while_another_backfills(start_localnet)
 
     assert "Epoch 1 has the id" in localnet.run_client("governance", "submit", proposal_file).stdout
     assert backfilling_validator.fetch_json("/v1/status")["missing_height_count"] > 0
+
+
+def test_the_last_validator_without_a_retention_limit_is_not_replaced(start_localnet):
+    localnet = start_localnet()
+    operators = Operators(localnet)
+    key_file, public_key = operators.create_key()
+    proposal_file = operators.propose_change({"update_validators": [{"index": 3, "public_key": public_key}]})
+    operators.sign_proposal(proposal_file, [*operators.key_files, key_file])
+
+    def restart_validator(validator, command):
+        validator.kill_process(signal.SIGTERM)
+        validator.command = command
+        validator.restart_process()
+        wait_until_voting(validator)
+
+    for validator in localnet.validators[:3]:
+        restart_validator(validator, [*validator.command, "--set=storage.retention_age_s=86400"])
+    for validator in localnet.validators:
+        wait_until(lambda node=validator: node.fetch_json("/v1/status")["connected_peer_count"] == 3, "it connects")
+    result = localnet.run_client(
+        "governance", "submit", proposal_file, "--timeout-s", 2, expected_exit_code=ExitCode.RESOURCE_UNAVAILABLE
+    )
+    assert "last validator without a retention limit" in result.stderr
+
+    restart_validator(localnet.validators[2], localnet.validators[2].command[:-1])
+    assert "Epoch 1 has the id" in localnet.run_client("governance", "submit", proposal_file).stdout

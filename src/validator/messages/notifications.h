@@ -62,8 +62,17 @@ struct SyncStatus {
   bool is_history_scarce = false;
   // While the history is scarce, only these validators' keys are replaced. They hold no copy, and f + 1 others do.
   std::vector<PeerIndex> replaceable_validators;
+  // The validators without a retention limit, if others have one. No change replaces all of them.
+  std::vector<PeerIndex> archive_validators;
+
+  [[nodiscard]] bool includes_all_archives(const std::vector<PeerIndex>& validators) const {
+    return !archive_validators.empty() && std::ranges::all_of(archive_validators, [&](PeerIndex archive) {
+      return std::ranges::find(validators, archive) != validators.end();
+    });
+  }
 
   [[nodiscard]] bool can_replace_keys(const std::vector<PeerIndex>& validators) const {
+    if (includes_all_archives(validators)) return false;
     return !is_history_scarce || std::ranges::all_of(validators, [this](PeerIndex validator) {
       return std::ranges::find(replaceable_validators, validator) != replaceable_validators.end();
     });

@@ -1,6 +1,7 @@
 #include "sync/sync.h"
 
 #include "common/log.h"
+#include "sync/archive_holders.h"
 #include "sync/backfill.h"
 #include "sync/catch_up.h"
 #include "sync/sync_server.h"
@@ -61,6 +62,7 @@ class Sync final : public Component<SyncInput> {
 
   void handle_input(FromPeer<SyncPeerMessage> input) {
     const PeerIndex peer = input.peer;
+    archives_.observe_message(peer, input.message, now_);
     const auto handle = [&]<typename Message>(Message& message) {
       if constexpr (std::is_constructible_v<ServingQueue::Message, Message>) {
         server_.handle_message(peer, std::move(message));
@@ -120,6 +122,7 @@ class Sync final : public Component<SyncInput> {
   void handle_input(LinkChanged change) {
     links_.apply_change(change);
     epochs_.handle_link_change(change);
+    archives_.handle_link_change(change);
     if (!change.is_up) {
       server_.remove_peer(change.peer);
       catch_up_.remove_peer(change.peer);
@@ -139,6 +142,7 @@ class Sync final : public Component<SyncInput> {
     if (const SharedEpochs& trusted = options_.trusted_epochs; trusted && trusted->get_latest_number() > 0)
       lag_.add_target(*trusted->get_proof(trusted->get_latest_number() - 1).certificate.data.committed_header, now_);
     for (HistorySources* sources : backfill_.list_sources()) sources->set_retention(opened.retention);
+    archives_.set_retention(opened.retention, links_);
     lag_.add_startup_report(context_.self);
     server_.open_storage(opened.certificate);
     catch_up_.open_storage(std::move(opened), now_);
@@ -191,6 +195,7 @@ class Sync final : public Component<SyncInput> {
     HistoryHolders& holders = server_.get_history_holders();
     const std::size_t holder_count = 1 + holders.count_peers(links_, deadline);
     status.is_history_scarce = status.is_backfilling || holder_count < context_.chain.get_quorum_size();
+    status.archive_validators = archives_.list_archives(holders, links_, status.is_backfilling, deadline);
     // With f holders or fewer, a disconnected validator may have the last honest copy.
     if (!status.is_history_scarce || status.is_backfilling || holder_count <= context_.chain.get_max_faulty_count())
       return;
@@ -202,7 +207,7 @@ class Sync final : public Component<SyncInput> {
   void report_status(NextDeadline& deadline) {
     const auto get_flags = [](const SyncStatus& status) {
       return std::tie(status.is_syncing, status.is_saving_state, status.is_backfilling, status.is_history_scarce,
-                      status.replaceable_validators);
+                      status.replaceable_validators, status.archive_validators);
     };
     SyncStatus status = compute_status();
     check_history_holders(status, deadline);
@@ -222,7 +227,8 @@ class Sync final : public Component<SyncInput> {
 
   void send_status(SyncStatus status) {
     if (status.is_history_scarce != status_.is_history_scarce ||
-        status.replaceable_validators != status_.replaceable_validators)
+        status.replaceable_validators != status_.replaceable_validators ||
+        status.archive_validators != status_.archive_validators)
       context_.outbox.send<ConsensusInput>(status);
     status_ = std::move(status);
     // The mempool needs only execution to have caught up.
@@ -247,6 +253,7 @@ class Sync final : public Component<SyncInput> {
                      make_first_request_id(context_, "history requests"),
                      make_first_request_id(context_, "block history requests")};
   SyncServer server_{context_, options_};
+  ArchiveHolders archives_{context_};
 
   MonotonicTime now_;
   // Absent until storage has opened and stored execution's initial state.

@@ -292,6 +292,29 @@ TEST_F(HistoryTest, HistoryIsScarceUnlessTheNodeAndAQuorumHoldIt) {
   wait_until([&] { return !is_scarce(); });
 }
 
+TEST_F(HistoryTest, NoChangeReplacesTheLastCompleteArchive) {
+  const auto can_replace_keys = [this](const std::vector<PeerIndex>& validators) {
+    return get_last_message<ConsensusInput, SyncStatus>().can_replace_keys(validators);
+  };
+  const auto ask_for_history = [this](PeerIndex peer, const std::vector<HeightRange>& gaps) {
+    client->process_message<SyncInput>(FromPeer<SyncPeerMessage>{peer, SyncRequest{1, HistoryRequest{gaps}}});
+    std::erase_if(client->peer_messages, [](auto& sent) { return std::holds_alternative<SyncResponse>(sent.second); });
+    run_for(100ms);
+  };
+  options.storage.retention_age_s = 3'600;
+  chain.append_commits(5, {});
+  connect_and_catch_up();
+  wait_until_complete();
+  ask_for_history(1, {});
+  EXPECT_TRUE(can_replace_keys({1, 3}));
+  EXPECT_FALSE(can_replace_keys({2, 3}));
+
+  ask_for_history(2, {{.after = Height{1'000}, .last = Height{1'001}}});
+  EXPECT_TRUE(can_replace_keys({2}));
+  EXPECT_FALSE(can_replace_keys({3}));
+  wait_until([&] { return can_replace_keys({3}); });
+}
+
 TEST_F(HistoryTest, AnnouncedCertificateIsPassedToConsensus) {
   chain.append_commit({});
   connect_and_catch_up();

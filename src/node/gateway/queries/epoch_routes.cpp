@@ -70,7 +70,13 @@ void submit_change(Environment& environment, NoParameters /*parameters*/, const 
       return respond(make_error_response(ErrorCode::malformed, verified.error().message));
     }
     // Leaders would hold it, and the replaced validator would refuse orders meanwhile.
-    if (!environment.sync.can_replace_keys(list_replaced_indexes(verified->change))) {
+    const std::vector<PeerIndex> replaced_indexes = list_replaced_indexes(verified->change);
+    if (environment.sync.includes_all_archives(replaced_indexes)) {
+      return respond(make_error_response(ErrorCode::syncing,
+                                         "the change replaces the last validator without a retention limit; "
+                                         "remove the limits of another and wait for its download, or set one there"));
+    }
+    if (!environment.sync.can_replace_keys(replaced_indexes)) {
       return respond(make_error_response(ErrorCode::syncing,
                                          "this key is not replaced until this validator and a quorum hold the history; "
                                          "wait until their /readyz succeeds"));
