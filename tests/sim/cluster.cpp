@@ -18,7 +18,8 @@ std::vector<FakeSigner> make_signers(std::size_t count) {
 Genesis make_genesis(const ClusterOptions& options, const std::vector<FakeSigner>& signers, const Traders& traders,
                      Random& random) {
   // The name varies the chain id, and with it the leader schedule.
-  Genesis genesis{.chain_name = fmt::format("sim-{}", random.draw_bits()),
+  Genesis genesis{.format_version = options.genesis_format_version,
+                  .chain_name = fmt::format("sim-{}", random.draw_bits()),
                   .commit_rule = options.commit_rule,
                   .block_interval_ms = options.block_interval_ms,
                   .min_block_interval_ms = std::min(options.min_block_interval_ms, options.block_interval_ms),

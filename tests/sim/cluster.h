@@ -27,6 +27,7 @@ struct ClusterOptions {
   LinkOptions links;
   CostModel costs;
   std::uint32_t max_block_bytes = kMaxBatchBytes;
+  std::uint32_t genesis_format_version = Genesis{}.format_version;
 };
 
 // Lowers the limits of all caches and windows to some KiB.

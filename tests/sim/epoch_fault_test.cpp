@@ -1,5 +1,6 @@
 // Faults at chosen steps of an epoch's boundary. The cluster's checkers verify agreement and durability throughout.
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "sim/operators.h"
@@ -134,6 +135,70 @@ TEST(EpochFaultTest, OrdersCommitSoonAfterAnOutageOfAnyLengthAtTheBoundary) {
       run.cluster.expect_new_commit({&run.cluster.get_host(0), &run.cluster.get_host(1)});
       run.expect_recovery();
     }
+  }
+}
+
+// Expected to fail: a known issue. Release 0.5.0 cannot decode a skip request, so rules version 5 has none.
+TEST(EpochFaultTest, OrdersCommitSoonAfterAnOutageAtABoundaryOfRulesVersion5) {
+  const auto measure_resume_time = [](std::uint32_t genesis_format_version) {
+    RunningCluster run{{.max_round_trip = 200ms, .genesis_format_version = genesis_format_version}, 1, 1s};
+    Operators operators{run.cluster};
+    run.cluster.get_network().set_filter([](HostIndex, HostIndex, const PeerMessage& message) {
+      const VoteData* const vote = find_vote_data(message);
+      return vote == nullptr || vote->height <= vote->find_closing_height().value_or(vote->height);
+    });
+    Operators::submit_change(run.cluster.get_host(0), sign_rename(operators, "north"));
+    const ConsensusStatus& status = run.cluster.get_host(0).get_view().consensus;
+    EXPECT_TRUE(run.simulator.run_until([&] { return status.current_height > Height{2'400}; }, 10h, 1s));
+    run.cluster.get_network().set_filter(nullptr);
+    expect_epoch(run, 1, 1min);
+    const Height root_height = run.cluster.get_epochs().get_latest_chain().get_epoch().root_height;
+    int resume_time_s = 0;
+    for (; resume_time_s < 600 && run.cluster.get_committed_height() <= root_height; ++resume_time_s)
+      run.simulator.run_for(1s);
+    return resume_time_s;
+  };
+  EXPECT_LE(measure_resume_time(5), 5);
+  const int resume_time_s = measure_resume_time(4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(resume_time_s, 5), "resume_time_s");
+  EXPECT_LE(resume_time_s, 30);
+}
+
+// Expected to fail: a known issue. Host 3 misses the outage, so it proposes at heights that the others have used for
+// the closing block's descendants. Host 2 has forgotten those votes.
+TEST(EpochFaultTest, AValidatorWithAnEmptyDiskVotesAtNoHeightInTwoEpochs) {
+  for (const std::uint32_t genesis_format_version : {4, 5}) {
+    SCOPED_TRACE(genesis_format_version);
+    RunningCluster run{{.max_round_trip = 200ms, .genesis_format_version = genesis_format_version}, 1, 1s};
+    Operators operators{run.cluster};
+    bool has_descendant = false;
+    run.cluster.get_network().set_filter([&](HostIndex, HostIndex, const PeerMessage& message) {
+      const VoteData* const vote = find_vote_data(message);
+      const bool is_descendant = vote != nullptr && vote->height > vote->find_closing_height().value_or(vote->height);
+      has_descendant |= is_descendant;
+      return !is_descendant;
+    });
+    Operators::submit_change(run.cluster.get_host(0), sign_rename(operators, "north"));
+    ASSERT_TRUE(run.simulator.run_until([&] { return has_descendant; }, 20s, 1ms));
+    run.cluster.set_isolated(3, true);
+    const ConsensusStatus& status = run.cluster.get_host(0).get_view().consensus;
+    ASSERT_TRUE(run.simulator.run_until([&] { return status.current_height > Height{600}; }, 1h, 1s));
+    run.cluster.get_network().set_filter([](HostIndex, HostIndex, const PeerMessage& message) {
+      return find_message<ConsensusPeerMessage, SkipRequest>(message) == nullptr;
+    });
+    expect_epoch(run, 1, 1min);
+    run.simulator.run_for(200ms);
+    run.cluster.get_host(2).replace_disk({});
+    run.cluster.set_isolated(3, false);
+    run.cluster.start_processes();
+    run.simulator.run_for(60s);
+    const SignatureChecker& checker = run.cluster.get_signature_checker();
+    const auto old_votes = checker.get_votes(2, 0);
+    const auto new_votes = checker.get_votes(2, 1);
+    EXPECT_FALSE(new_votes.empty());
+    const auto repeated_count =
+        std::ranges::count_if(new_votes, [&](const auto& vote) { return old_votes.contains(vote.first); });
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeated_count, 0), "repeated_count");
   }
 }
 
