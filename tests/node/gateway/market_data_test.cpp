@@ -66,15 +66,17 @@ TEST_F(MarketDataTest, CandlesAndTickersEqualTheTradesAcrossMergedRunsAndUnindex
 }
 
 TEST_F(MarketDataTest, TickersStayCompleteUnderHeavyLoad) {
-  constexpr std::uint64_t kBlockCount = 48;
+  constexpr std::int64_t kBlockCount = 48;
   std::vector<Event> events(80'000, make_placed(kTrader, 1));  // About 1 MiB.
   events.push_back(make_fill(1));
-  for (std::uint64_t index = 0; index < kBlockCount; ++index) validator.commit_block({{{}, events}});
-  const std::string path = fmt::format("/v1/tickers?min_height={}", kBlockCount);
-  validator.wait_for_metric("history_index_heights", kBlockCount - 4);
-  const TestResponse tickers = send_get(port, path);
-  EXPECT_EQ(tickers.get_field("/is_complete"), "true");
-  EXPECT_EQ(tickers.get_field("/tickers/0/trade_count_24h"), fmt::to_string(kBlockCount));
+  for (std::int64_t height = 1; height <= kBlockCount; ++height) {
+    validator.commit_block({{{}, events}});
+    // The load is in block time, which this wait does not advance.
+    validator.wait_for_metric("history_index_heights", height - 4);
+    const TestResponse tickers = send_get(port, fmt::format("/v1/tickers?min_height={}", height));
+    ASSERT_EQ(tickers.get_field("/is_complete"), "true") << height;
+    ASSERT_EQ(tickers.get_field("/tickers/0/trade_count_24h"), fmt::to_string(height));
+  }
 }
 
 TEST(CandleFrameTest, IntervalThatIsNotTextIsRefused) {
