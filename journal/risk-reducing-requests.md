@@ -10,10 +10,11 @@ for a session, whose later cancels wait for an earlier one whether or not it rem
 ## The rule
 
 1. **The form decides.** A request of only cancels and revocations, or a no-op, passes a nearly full disk and may exceed the admission window. These are also all that a client's cancel waits for.
-2. **A sender uses up only its own limit.** At the gateway, an account's owner key has limits apart from its trade keys. In the mempool, signers share a reserve equally: a signer's unrepaid use may not exceed what is left.
+2. **A sender uses up only its own limit.** At the gateway, an account's owner key has limits apart from its trade keys. In the mempool, addresses share a reserve equally: an address's unrepaid use may not exceed what is left. Its senders share its part by the same rule, and a follower counts as one address.
 3. **A reserve has no debt.** A request that does not fit is refused, and use is counted in fractions of the capacity, so a shrinking window leaves none either.
 
 The state only ranks. A cancel that seems to remove nothing, from a client with many undecided requests, has a reserve of its own, and no share of the margin above the window.
+On a nearly full disk, every client's cancels that seem to remove nothing share 16 KiB/s, divided among the validators.
 
 ## Options
 
@@ -26,6 +27,7 @@ All but the last were rejected by reasoning, without a trial.
 | 32 KiB/s for each account, without a shared limit | Accounts are cheap. [A fixed 64 KiB/s for each validator](overload-detection.md) already left 26,600 orders unresolved |
 | A fixed limit on each validator's uncommitted cancels | It needs 32 KiB to be useful, which is 3.2 MB on 100 validators, or 25 times the least window |
 | Equal shares at the former rate, a quarter of the window a second | The trader's cancels pass, but that is 3.3 KB/s on ten validators, and the market maker sends 27 KB/s |
+| Equal shares for each signer | Tried. An account has 16 trade keys, and 192 signers at one address got 63% of a trader's cancels refused |
 | **Equal shares, at that rate or half of what the validator's clients commit** | Chosen. Cancels displace orders instead of adding to them, so the sum stays below the capacity |
 
 A reduce-only order has no priority. It takes liquidity, so a trader would use it to get ahead of other takers in an overload.
@@ -37,6 +39,6 @@ shrank the reserve. With the recent peak, which the window uses too, 200 and 132
 
 `furrow bench` at 150,000 orders/s on four validators was limited by its generator on the four shared cores, and showed no difference beyond its noise. The effect on goodput at 100 validators is not measured.
 
-- Cancels that remove nothing now use the space of a nearly full disk, as far as their accounts' allowances pay for them. They shorten the time until the node refuses everything.
-- A reserve holds at least 8 KiB. At that size, about 60 signers that each take all they can exhaust it at one validator, and a small client's request above 8 KiB gets only the margin of the window.
+- Cancels that remove nothing use the space of a nearly full disk: at most 16 KiB/s, which their events enlarge about 4.5 times, so the 480 MiB last about two hours. Renewals of a scheduled cancel count among them.
+- A reserve of cancels holds at least 16 KiB, and that of small clients 32 KiB, so that the largest request fits beside one flooding address. Many addresses can still exhaust one, and many accounts the part of their address or follower.
 - A validator of 0.5.0 gives no priority to a follower's revocations, or to its cancels of the lower rank.

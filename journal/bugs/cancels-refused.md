@@ -10,3 +10,13 @@ The small clients' reserve was the same. Reading also showed that a stolen trade
 
 [risk-reducing-requests.md](../risk-reducing-requests.md) has the rule that replaces both, and its cost. `PriorityTest.PassesANearlyFullDisk`, `PriorityTest.TradeKeyCannotUseUpTheOwnersReserve`,
 `AdmissionTest.NoSignerTakesAnothersShareOfTheCancelReserve` and `FairReserveTest` check it.
+
+## The first fix was incomplete
+
+| Test | Showed | Cause | Fix | Checked by |
+|---|---|---|---|---|
+| `unmatched_cancels_exhaust_disk_reserve` | 8 accounts without orders wrote 4.5 MiB/s to nearly full disks, until every cancel was refused | Only each account had a limit | One reserve for all such cancels, also a small client's. A refusal asks for a retry after 1 s, not 10 s | `AdmissionTest.NearlyFullDiskBoundsTheBytes...`, `PriorityTest.RanksASmallClientsUnmatchedCancelLower...` |
+| `many_signers_take_cancel_reserve` | 63% of a trader's cancels were refused | Shares were for signers, which cost nothing | Shares for addresses, then for accounts | `AdmissionTest.ManySignersTakeNeither...`, `FairReserveTest.AddressWithManySenders...` |
+| `large_request_never_fits_small_client_reserve` | 22 to 44% of requests of 9 KB were refused | The least capacity was 8 KiB | It is twice the largest request | `AdmissionWindowTest.SmallClientsLargestRequestFits...` |
+
+Two rules for the senders within an address failed `FairReserveTest`: both let a sender take all that its address could, which left its neighbours nothing.

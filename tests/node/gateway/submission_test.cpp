@@ -157,6 +157,14 @@ TEST(SubmissionExpiryTest, RefusesAnExpiryWithinOneBlockInterval) {
   EXPECT_EQ(response.get_field("/code"), "expiry_too_soon");
 }
 
+TEST(SubmissionExpiryTest, NodeWithoutAQuorumDoesNotBlameTheExpiry) {
+  FakeValidator validator{{}, 30'000};
+  validator.deliver_message(AdmissionChanged{ErrorCode::no_quorum});
+  const TestResponse response = send_post(validator.get_gateway().get_listen_port(), "/v1/requests",
+                                          fmt::format(R"("{}")", encode_hex(validator.make_request(29'000).bytes)));
+  EXPECT_EQ(response.get_field("/code"), "no_quorum");
+}
+
 TEST_F(SubmissionTest, RefusesAnOversizedDestination) {
   const crypto::Signer& signer = get_test_signer(FakeValidator::kTraderIndex);
   const exchange::RequestBody body{
@@ -357,6 +365,17 @@ TEST_F(PriorityTest, PassesANearlyFullDisk) {
                            ScheduleCancelAll{}, RevokeTradeKey{}, Sequence{9}}) {
     EXPECT_NE(submit_actions({action}), RequestPriority::normal) << action.index();
   }
+}
+
+TEST_F(PriorityTest, RanksASmallClientsUnmatchedCancelLowerOnANearlyFullDisk) {
+  validator.deliver_message(AdmissionChanged{ErrorCode::disk_full});
+  EXPECT_EQ(submit_actions({exchange::CancelOrder{{2}}}), RequestPriority::unmatched_cancel);
+  EXPECT_EQ(submit_actions({exchange::CancelAllInMarket{}}), RequestPriority::cancel);
+  validator.set_mempool_refusal(ErrorCode::disk_full);
+  const EncodedRequest cancel =
+      validator.make_request(30'000, FakeValidator::kTraderIndex, {exchange::CancelOrder{{2}}});
+  client.send_frame(SubmitFrame{{cancel.bytes}});
+  EXPECT_EQ(client.receive_frame<RefusedFrame>().retry_after_ms, 1'000);
 }
 
 class ParallelVerifierTest : public GatewayTest {

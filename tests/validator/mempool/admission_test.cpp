@@ -115,6 +115,43 @@ TEST_F(AdmissionTest, NearlyFullDiskAdmitsCancelsAndOraclePricesUntilItsReserveI
   EXPECT_EQ(submit_request(100, RequestPriority::cancel), ErrorCode::disk_full);
 }
 
+TEST_F(AdmissionTest, NearlyFullDiskBoundsTheBytesOfUnmatchedCancelsAndAdmitsThoseOfAnotherAddress) {
+  const auto submit_cancel = [&](std::size_t address_hash, std::size_t size_bytes, RequestPriority priority) {
+    const RequestId id = make_request_id({}, driver.now.unix_ms + 30'000 + ++counter);
+    const Bytes bytes(size_bytes, static_cast<std::uint8_t>(counter));
+    return submit_entry({.request = {id, bytes}, .priority = priority, .address_hash = address_hash});
+  };
+  driver.deliver_message(DiskStatus{.is_nearly_full = true});
+  constexpr int kDurationSeconds = 10;
+  std::size_t accepted_bytes = 0;
+  for (int second = 0; second < kDurationSeconds; ++second) {
+    std::optional<ErrorCode> refusal;
+    while (!(refusal = submit_cancel(1, 600, RequestPriority::unmatched_cancel))) accepted_bytes += 600;
+    ASSERT_EQ(refusal, ErrorCode::disk_full);
+    EXPECT_EQ(submit_cancel(2, 150, RequestPriority::unmatched_cancel), std::nullopt);
+    EXPECT_EQ(submit_cancel(1, 600, RequestPriority::cancel), std::nullopt);
+    driver.now.monotonic += 1s;
+  }
+  EXPECT_LE(accepted_bytes, kMaxRequestBytes + kDurationSeconds * Admission::kUnmatchedDiskBytesPerSecond / 7);
+}
+
+TEST_F(AdmissionTest, ManySignersTakeNeitherAnotherAddressesNorAnotherAccountsShareOfTheCancelReserve) {
+  const auto submit_cancel = [&](std::size_t address_hash, std::uint8_t owner, std::size_t size_bytes) {
+    const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000 + ++counter);
+    Bytes bytes = encode(exchange::RequestBody{PublicKey{{static_cast<std::uint8_t>(counter), 1}}, PublicKey{{owner}}});
+    bytes.resize(size_bytes);
+    return submit_entry({.request = {id, bytes}, .priority = RequestPriority::cancel, .address_hash = address_hash});
+  };
+  for (int count = 0; count < 60; ++count) ASSERT_FALSE(submit_request(10'000));
+  for (const PeerIndex author : {1, 1, 2, 2, 3}) receive_batch(make_batch(author, 250'000));
+  while (!submit_cancel(1, 1, 1'000)) {
+  }
+  EXPECT_EQ(submit_cancel(1, 2, 3'000), std::nullopt);
+  for (std::uint8_t owner = 3; owner < 200; ++owner) std::ignore = submit_cancel(1, owner, 1'000);
+  EXPECT_EQ(submit_cancel(1, 200, 3'000), ErrorCode::overloaded);
+  EXPECT_EQ(submit_cancel(2, 200, 3'000), std::nullopt);
+}
+
 TEST_F(AdmissionTest, ReservesRemainWhenOtherAuthorsOverfillTheWindow) {
   for (int count = 0; count < 60; ++count) ASSERT_FALSE(submit_request(10'000));
   for (const PeerIndex author : {1, 1, 2, 2, 3}) receive_batch(make_batch(author, 250'000));
@@ -288,6 +325,18 @@ TEST_F(AdmissionWindowTest, FloodThatFillsItGetsNoOrderOfASmallClientRefused) {
     EXPECT_EQ(submit_entry({.request = {id, Bytes(200)}, .is_from_small_client = true}), std::nullopt);
   }
   EXPECT_GT(refused_count, 0U);
+}
+
+TEST_F(AdmissionWindowTest, SmallClientsLargestRequestFitsTheReserveOfTheLeastWindow) {
+  run_load(100, 1, 10s);
+  const auto submit_order = [&](std::size_t address_hash, std::size_t size_bytes) {
+    const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000 + ++counter);
+    return submit_entry(
+        {.request = {id, Bytes(size_bytes)}, .is_from_small_client = true, .address_hash = address_hash});
+  };
+  while (!submit_order(1, 1'000)) {
+  }
+  EXPECT_EQ(submit_order(2, kMaxRequestBytes), std::nullopt);
 }
 
 TEST_F(AdmissionWindowTest, LostProbeRefusesOrdersOnlyUntilItsResendIsAnswered) {

@@ -56,8 +56,9 @@ RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::admit_requ
                                                                                     Instant now) {
   const bool is_stale = environment_.is_state_stale(now);
   std::optional<RefusedFrame> refusal = find_request_refusal(submission.body, now.unix_ms);
-  // A client takes that refusal for "did not execute", which a stale state cannot tell.
-  if (refusal && is_stale) return make_refusal(find_node_refusal(submission, now).value_or(ErrorCode::syncing));
+  // A client takes that refusal for "did not execute", which neither a stale state nor an isolated node can tell.
+  if (refusal && (is_stale || environment_.admission_refusal == ErrorCode::no_quorum))
+    return make_refusal(find_node_refusal(submission, now).value_or(ErrorCode::syncing));
   exchange::RequestAdmission verdict;
   if (!refusal) {
     if (const auto code = find_node_refusal(submission, now)) return make_refusal(*code);
@@ -172,11 +173,10 @@ RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::charge_sen
   const bool has_priority =
       is_cancel ? verdict.account && key_load.take_cancel_bytes(submission, now)
                 : max_priority == RequestPriority::oracle && load.oracle_bytes.take_tokens(size_bytes, now);
-  if (!has_priority && environment_.admission_refusal == ErrorCode::disk_full) {
+  const bool is_disk_full = environment_.admission_refusal == ErrorCode::disk_full;
+  if (!has_priority && is_disk_full) {
     RefusedFrame refusal = make_refusal(ErrorCode::disk_full);
-    // The sender's limit refills long before the disk has space.
-    if (max_priority != RequestPriority::normal)
-      refusal.retry_after_ms = kCleanupInterval / std::chrono::milliseconds{1};
+    if (max_priority != RequestPriority::normal) refusal.retry_after_ms = kDiskReserveRetryMs;
     return refusal;
   }
 
@@ -186,7 +186,8 @@ RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::charge_sen
   const bool may_have_target = verdict.is_free || load.pending_order_request_count > 0 ||
                                load.last_order_height > environment_.get_committed_height();
   RequestPriority priority = has_priority ? max_priority : RequestPriority::normal;
-  if (priority == RequestPriority::cancel && !may_have_target && !is_from_small_client)
+  // Few undecided requests bound a client's share of the window, but not what it writes to the disk.
+  if (priority == RequestPriority::cancel && !may_have_target && (is_disk_full || !is_from_small_client))
     priority = RequestPriority::unmatched_cancel;
 
   const auto cost = static_cast<std::uint32_t>(exchange::get_request_cost(body));

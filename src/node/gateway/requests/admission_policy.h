@@ -65,6 +65,8 @@ class AdmissionPolicy {
   static constexpr std::size_t kMinOptimisticBytes = kMebibyte;
   // A request that a current state would not have admitted counts for this long after its outcome is known.
   static constexpr Duration kWastePenalty = std::chrono::seconds{64};
+  // The limits for cancels and prices refill long before a nearly full disk has space.
+  static constexpr std::uint32_t kDiskReserveRetryMs = 1'000;
 
   // Counts an undecided request against its sender. It must be destroyed before the policy.
   struct Charge {

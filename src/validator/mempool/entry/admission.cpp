@@ -1,5 +1,7 @@
 #include "mempool/entry/admission.h"
 
+#include <boost/container_hash/hash.hpp>
+
 namespace furrow::mempool {
 namespace {
 
@@ -16,6 +18,22 @@ constexpr double kCancelCommitShare = 0.5;
 double get_quota_share(const SubmitRequests::Entry& entry) {
   return std::max(kQuotaShares.at(static_cast<std::size_t>(entry.priority)),
                   entry.is_from_small_client ? kSmallClientQuotaShare : 0);
+}
+
+// As in the gateway's limits, an account's owner key is one sender, and all its trade keys are another.
+std::size_t hash_sender(ByteView encoded_request) {
+  const PublicKey signer = read_signer(encoded_request);
+  // RequestBody::owner follows the signer, after a byte that says whether it is present.
+  const bool has_owner = encoded_request.size() > PublicKey::size() && encoded_request[PublicKey::size()] != 0;
+  const PublicKey owner = has_owner ? read_signer(encoded_request.subspan(PublicKey::size() + 1)) : signer;
+  return boost::hash_value(std::pair{owner, owner == signer});
+}
+
+// A follower's clients count as one address.
+bool take_reserve_bytes(FairReserve& reserve, const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower,
+                        double bytes_per_s, MonotonicTime now) {
+  return reserve.take_bytes(follower ? *follower : entry.address_hash, hash_sender(entry.request.bytes),
+                            entry.request.bytes.size(), bytes_per_s, now);
 }
 
 }  // namespace
@@ -62,18 +80,27 @@ std::optional<ErrorCode> Admission::admit_request(const SubmitRequests::Entry& e
   if (refusal == ErrorCode::overloaded) window_.record_submission(entry.request.bytes.size(), false, now);
   if (refusal) return refusal;
   if (!signer_limiter_.is_within_limit(entry, follower, now)) return ErrorCode::rate_limited;
-  const bool is_admitted = take_window_space(entry, now);
+  if (!take_disk_space(entry, follower, now)) return ErrorCode::disk_full;
+  const bool is_admitted = take_window_space(entry, follower, now);
   window_.record_submission(entry.request.bytes.size(), is_admitted, now);
   if (!is_admitted) return ErrorCode::overloaded;
   signer_limiter_.record_admission(entry, follower);
   return std::nullopt;
 }
 
-bool Admission::take_window_space(const SubmitRequests::Entry& entry, MonotonicTime now) {
+bool Admission::take_disk_space(const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower,
+                                MonotonicTime now) {
+  if (!disk_.is_nearly_full || entry.priority != RequestPriority::unmatched_cancel) return true;
+  const auto validator_count = static_cast<double>(view_.context.chain.get_validator_count());
+  return take_reserve_bytes(unmatched_disk_reserve_, entry, follower, kUnmatchedDiskBytesPerSecond / validator_count,
+                            now);
+}
+
+bool Admission::take_window_space(const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower,
+                                  MonotonicTime now) {
   const std::size_t size_bytes = entry.request.bytes.size();
   const auto take_reserve = [&](FairReserve& reserve, double min_bytes_per_s = 0) {
-    return reserve.take_bytes(read_signer(entry.request.bytes), size_bytes,
-                              std::max(compute_reserve_bytes_per_s(), min_bytes_per_s), now);
+    return take_reserve_bytes(reserve, entry, follower, std::max(compute_reserve_bytes_per_s(), min_bytes_per_s), now);
   };
   switch (entry.priority) {
     case RequestPriority::normal:

@@ -17,6 +17,9 @@ class Admission {
   static constexpr Duration kReservePeriod = std::chrono::seconds{4};
   // What oracle prices may add at each validator, per second and in one burst.
   static constexpr std::size_t kOracleReserveBytes = 128 * kKibibyte;
+  // What cancels without a target may add to nearly full disks in a second, summed over all validators. Unlike other
+  // cancels, they are not bounded by the open orders.
+  static constexpr double kUnmatchedDiskBytesPerSecond = 16 * kKibibyte;
   // After a pause of this process, its links and the chain's health have this long to become current.
   static constexpr Duration kResumeTimeout = std::chrono::seconds{1};
 
@@ -51,7 +54,10 @@ class Admission {
   // The refusals that no reserve overrides.
   [[nodiscard]] std::optional<ErrorCode> find_refusal(const SubmitRequests::Entry& entry, MonotonicTime now) const;
   [[nodiscard]] bool is_within_peer_quotas(double share, MonotonicTime now) const;
-  [[nodiscard]] bool take_window_space(const SubmitRequests::Entry& entry, MonotonicTime now);
+  [[nodiscard]] bool take_window_space(const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower,
+                                       MonotonicTime now);
+  [[nodiscard]] bool take_disk_space(const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower,
+                                     MonotonicTime now);
   [[nodiscard]] double compute_reserve_bytes_per_s() const;
 
   const NetworkView& view_;
@@ -62,9 +68,11 @@ class Admission {
   ChainHealth health_ = ChainHealth::no_quorum;
   DiskStatus disk_;
   MonotonicTime resume_end_time_ = MonotonicTime::min();
-  FairReserve cancel_reserve_;
-  FairReserve unmatched_cancel_reserve_;
-  FairReserve small_client_reserve_;
+  // One sender's two requests of 256 cancels fit these two.
+  FairReserve cancel_reserve_{16 * kKibibyte};
+  FairReserve unmatched_cancel_reserve_{16 * kKibibyte};
+  FairReserve small_client_reserve_{2 * kMaxRequestBytes};
+  FairReserve unmatched_disk_reserve_{2 * kMaxRequestBytes};
   TokenBucket oracle_reserve_{kOracleReserveBytes, kOracleReserveBytes};
   std::optional<ErrorCode> reported_refusal_ = ErrorCode::recovering;
   std::map<PeerIndex, AdmissionReport> follower_reports_;  // The last to each follower that has ever had a link.
