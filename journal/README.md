@@ -433,3 +433,12 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [typescript-single-connection](bugs/typescript-single-connection.md) | The TypeScript client withheld cancels |
 | [typescript-transfer-created-recipient](bugs/typescript-transfer-created-recipient.md) | A TypeScript transfer created the account of a mistyped recipient |
 | [waiting-trigger-order-not-found](bugs/waiting-trigger-order-not-found.md) | A waiting stop-loss "did not exist" |
+| [command-misnamed-two-outcomes](bugs/command-misnamed-two-outcomes.md) | The command called an answer under newer rules false, and omitted a renewed cancel's ids |
+| [core-dumps-and-the-unit](bugs/core-dumps-and-the-unit.md) | A piped core dump held the private key, and the unit relied on procps and on an idle target |
+| [empty-disk-votes-in-two-epochs](bugs/empty-disk-votes-in-two-epochs.md) | A validator with an empty disk can vote at one height in two epochs |
+| [endless-answers-held-queries](bugs/endless-answers-held-queries.md) | Endless answers held queries |
+| [missed-epochs-left-no-link](bugs/missed-epochs-left-no-link.md) | A node that had missed its peers' new keys or addresses never connected again |
+| [npm-test-used-a-stale-build](bugs/npm-test-used-a-stale-build.md) | `npm test` failed once in one of its tests |
+| [old-proof-made-a-cancel-void](bugs/old-proof-made-a-cancel-void.md) | An old proof made a client drop the cancel of an open order |
+| [slow-link-repeated-the-snapshot](bugs/slow-link-repeated-the-snapshot.md) | A follower on a slow link discarded each snapshot that it had downloaded |
+| [typescript-latency-estimate](bugs/typescript-latency-estimate.md) | TypeScript's latency estimate never converged |
