@@ -16,6 +16,10 @@ An opening call reads the subaccount, transfers, returns what an earlier positio
 
 The first attempt read the subaccount only after the transfer, and ran closes in turn too. The tests `concurrent_isolated_commands_take_each_others_margin`, `isolated_close_waits_behind_open` and `unfilled_isolated_order_adds_margin` showed that two commands then took each other's margin as old, that a close waited 3 s behind a refused transfer, and that a failed order still added its margin.
 
+`retried_isolated_open_holds_two_margins` then showed that the first read misses an interrupted call's transfer in flight, so Python awaits that transfer.
+
+**Still open:** a failed order's margin stays as far as the position was below its initial margin, because the chain lets only the withdrawable amount leave. Refusing an opening call for such a position would close that.
+
 ## Tests
 
 `tests/process/test_isolated_margin.py`, for all three clients.

@@ -32,6 +32,6 @@ The same estimate also left `Portfolios` as `funded_action_count`, so a restored
 
 ## Cost
 
-One more read of the drift for each fill. A true divergence in a block of version 3 to 5 is reported after at least one more execution. A block in which many accounts each passed only some of their checks can exceed the limit. Reading the stored results would decide it in linear time, but the executor has only their root.
+One more read of the drift for each fill. A true divergence in a block of version 3 to 5 is reported after at least one more execution. **Still open:** two accounts that each pass about 100 of 200 checks in one block exceed the limit (`FindsLongPrefixesOfTwoAccounts`), and a trader can arrange that on 0.5.0. No limit suffices. The fix to try is to give the executor the certified result pages, from the log or a peer, and to flip the last check before the first differing receipt.
 
 While neither release has a quorum, the error splits the votes and halts the chain until a quorum is upgraded (`mixed_releases_halt_on_margin_error`). A restart of some 0.5.0 validators splits them in the same way. Following the old header of f + 1 voters would keep the chain live by making the wrong payment, and was not built.

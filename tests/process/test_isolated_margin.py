@@ -1,7 +1,9 @@
 """One set of scenarios of isolated margin, for all three clients."""
 
+import asyncio
 import json
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -9,8 +11,8 @@ from aiohttp import web
 
 import furrow
 from account_readers import CLIENT_NAMES, ByteProxy, build_typescript_library
-from localnet import TIMEOUT_S, make_command
-from python_client_support import decode_request, list_endpoints
+from localnet import TIMEOUT_S, make_command, wait_until
+from python_client_support import decode_request, list_endpoints, run_with_proxies
 
 DOLLAR = 10**6
 LOTS = 10_000  # A quantity of 1.
@@ -158,3 +160,52 @@ def test_failed_transfer_after_a_fill_reports_that_the_order_executed(trader, st
     trader.endpoints, trader.query_timeout_s = list_endpoints(trader.localnet), 30
     assert trader.run_calls(None) == ""
     assert trader.fetch_subaccount() == (0, 0)
+
+
+class TransferHoldingProxy(ByteProxy):
+    """Forwards no request until `is_released` is set."""
+
+    def __init__(self):
+        super().__init__(lambda request: asyncio.sleep(0))
+        self.has_request, self.is_released = asyncio.Event(), asyncio.Event()
+
+    async def forward_client_frame(self, frame, upstream, socket):
+        if getattr(frame, "requests", None):
+            self.has_request.set()
+            await self.is_released.wait()
+        await super().forward_client_frame(frame, upstream, socket)
+
+
+def test_repeated_call_holds_no_margin_of_an_interrupted_transfer(shared_localnet, key):
+    proxy = TransferHoldingProxy()
+
+    async def open_twice(client):
+        first_call = asyncio.create_task(client.open_isolated_position(0, "buy", "1", margin="200"))
+        await proxy.has_request.wait()
+        first_call.cancel()
+        asyncio.get_running_loop().call_later(0.5, proxy.is_released.set)
+        await client.open_isolated_position(0, "buy", "1", margin="200")
+        return await client.fetch_account(key.as_subaccount(furrow.FIRST_ISOLATED_SUBACCOUNT).owner)
+
+    assert run_with_proxies(shared_localnet, key, [proxy], open_twice).equity / DOLLAR == pytest.approx(200, abs=2)
+
+
+class AddedMarginError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=AddedMarginError, reason="only the withdrawable amount can return")
+def test_failed_order_adds_no_margin_to_a_position_below_its_initial_margin(shared_localnet, client, key):
+    maker_key, market = furrow.load_key(shared_localnet.create_funded_key("seller", "10000")), client.get_market(1)
+    client.execute_actions(market.make_order("sell", "1000", "1"), key=maker_key).raise_for_rejection()
+    client.open_isolated_position(market, "buy", "1", margin="110")
+    prices = furrow.UpdateOraclePrices(time.time_ns() // 10**6, [market.make_oracle_price("980")])
+    for key_file in shared_localnet.description["oracle_key_files"]:
+        client.execute_actions(prices, key=furrow.load_key(key_file)).raise_for_rejection()
+    wait_until(lambda: client.fetch_market(market).mark_price == 98_000, "the mark price falls")
+    account_key = key.as_subaccount(furrow.FIRST_ISOLATED_SUBACCOUNT + 1).owner
+    collateral = client.fetch_account(account_key).collateral
+    with pytest.raises(furrow.UnfilledOrderError):
+        client.open_isolated_position(market, "buy", "1", margin="200")
+    if client.fetch_account(account_key).collateral > collateral:
+        raise AddedMarginError

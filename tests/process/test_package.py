@@ -82,7 +82,14 @@ def test_reload_needs_only_the_shell(root_directory: Path) -> None:
     assert process.returncode == -signal.SIGHUP
 
 
-def test_start_waits_a_bounded_time_for_the_clock(root_directory: Path) -> None:
-    launcher, _, program = read_unit_command(root_directory, "ExecStartPre")
-    assert (launcher, Path(program).name) == ("-+/usr/bin/timeout", "systemd-time-wait-sync")
+@pytest.mark.parametrize(
+    ("uptime", "is_awaited"), [("7.31", True), ("59.99", True), ("60.00", False), ("905.5", False)]
+)
+def test_start_waits_a_bounded_time_for_the_clock_and_only_at_boot(root_directory, tmp_path, uptime, is_awaited):
+    launcher, option, script = read_unit_command(root_directory, "ExecStartPre")
+    timeout, _, program = script.split()[-3:]
+    assert (launcher, timeout, Path(program).name) == ("-+/bin/sh", "timeout", "systemd-time-wait-sync")
     assert Path(program).exists()
+    (tmp_path / "uptime").write_text(f"{uptime} 3.25\n")
+    script = script.replace("/proc/uptime", str(tmp_path / "uptime")).replace(program, "echo awaited")
+    assert bool(subprocess.run(["/bin/sh", option, script], capture_output=True, check=False).stdout) == is_awaited

@@ -13,6 +13,7 @@ from furrow.keys import Key
 from furrow.market_orders import MarketOrderResult
 from furrow.query_results import Account
 from furrow.request_errors import OutcomeUnknownError
+from furrow.results import Result
 from furrow.subaccounts import FIRST_ISOLATED_SUBACCOUNT, derive_subaccount_key
 from furrow.units import Number
 
@@ -55,6 +56,7 @@ class IsolatedSubaccount:
         self._market = market
         self._fetch_account = fetch_account
         self._opening_lock = asyncio.Lock()
+        self._last_transfer: asyncio.Task[Result] | None = None
         self._account_key = derive_subaccount_key(parent.public_key, FIRST_ISOLATED_SUBACCOUNT + market)
         self._key = parent.as_subaccount(FIRST_ISOLATED_SUBACCOUNT + market)
 
@@ -62,9 +64,12 @@ class IsolatedSubaccount:
         self, side: Side, margin: int, execute_order: Callable[[Key], Awaitable[MarketOrderResult]]
     ) -> MarketOrderResult:
         async with self._opening_lock:
+            if self._last_transfer:  # That of an interrupted call can still be in flight.
+                await asyncio.wait([self._last_transfer])
             account = await self._fetch_account(self._account_key)
             transfer = Transfer(self._account_key, margin)
-            (await self._client.execute_actions(transfer, key=self._parent)).raise_for_rejection()
+            self._last_transfer = asyncio.create_task(self._client.execute_actions(transfer, key=self._parent))
+            (await asyncio.shield(self._last_transfer)).raise_for_rejection()
             try:
                 if account and not account.positions:
                     await self._return_old_margin(account.withdrawable_amount, margin)
