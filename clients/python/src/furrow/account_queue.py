@@ -24,6 +24,7 @@ from furrow.submission import Submission, make_submission
 SESSION_CHANGE_TIMEOUT_S = 0.5
 OVERTAKEN_REASON = "with a session_nonce, its export fixed its number, and a request with a higher one has executed"
 
+_BatchId = tuple[bytes, int, int]  # The signer, the nonce and the closing number.
 _get_index = operator.attrgetter("index")
 
 
@@ -34,10 +35,6 @@ def _can_change_state_after(cancel_all: Submission, earlier: Submission, block_t
     scopes = earlier.cancel_scopes
     is_repeated = SCHEDULE not in scopes and all(map(cancel_all.payload.repeats_cancel, scopes))
     return not is_repeated and earlier.has_pending_cancels(block_time_ms)
-
-
-def _has_revocation(submission: Submission) -> bool:
-    return any(cancel_type is RevokeTradeKey for cancel_type, _ in submission.cancel_scopes)
 
 
 class AccountQueue:
@@ -60,6 +57,8 @@ class AccountQueue:
         # With a `session_nonce`, several Session instances share one session of the chain.
         self._last_shared_number = 0
         self._proven_shared_numbers: dict[bytes, int] = {}  # By signer.
+        # The latest BatchSession of each batch, and the time of its last admission, from the oldest.
+        self._batch_sessions: OrderedDict[_BatchId, tuple[BatchSession, int]] = OrderedDict()
         self._ready_count = 0  # Of the waiting requests with `has_capacity`.
 
     def is_idle(self) -> bool:
@@ -143,6 +142,8 @@ class AccountQueue:
                 last_number = find_closing_number(submission.number) or submission.number
                 self._last_shared_number = max(self._last_shared_number, last_number)
             self._remove_waiting(submission)
+            if isinstance(session, BatchSession):
+                self._record_batch_session(session, max(clock))
             session.add_submission(submission, clock)
             if session is not self._deposits_and_prices:
                 self._activate_session(session, submission)
@@ -201,14 +202,22 @@ class AccountQueue:
     def _is_superseded(self, signer: bytes, nonce: int, number: int) -> bool:
         return nonce == self._options.nonce and number < self._proven_shared_numbers.get(signer, 0)
 
+    def _record_batch_session(self, session: BatchSession, time_ms: int) -> None:
+        """`session` continues the batch's previous BatchSession, which a request outside the batch has ended."""
+        batch_id = session.signer, session.nonce, session.closing_number
+        previous, _ = self._batch_sessions.pop(batch_id, (session, time_ms))
+        session.executed_number = max(session.executed_number, previous.executed_number)
+        self._batch_sessions[batch_id] = session, time_ms
+        # A request executes within `max_lifetime_ms`, and the chain keeps its session's record for as long again.
+        while next(iter(self._batch_sessions.values()))[1] < time_ms - 2 * self._options.max_lifetime_ms:
+            self._batch_sessions.popitem(last=False)
+
     def _resubmit_cancels(self, failed: Submission) -> None:
         """Adds a request without a caller, with the cancels, the key, the deadline and the position of `failed`."""
         if failed.key is None:
             return
         cancels, deadline_ms = ACTION_CODEC.decode_values(failed.cancels.data), failed.cancel_deadline_ms
         draft = RequestDraft(failed.key, self._options.chain_id, cancels, deadline_ms, deadline_ms)
-        if failed.nonce == self._options.nonce and failed.request.draft is not None:
-            draft.number = (find_closing_number(failed.number) or 0) + 1
         submission = make_submission(Request.from_draft(draft), None, failed.start_time)
         submission.index, submission.has_outcome = failed.index, True
         earlier = list(itertools.takewhile(lambda entry: entry.index < failed.index, self.waiting))
@@ -296,7 +305,7 @@ class AccountQueue:
                 for submission in earlier:
                     self._pass_waiting(submission, cancel_all)
                 # A key's order could execute between the cancel-all and a revocation of that key that follows it.
-                revocations = [entry for entry in earlier if entry.is_queued and _has_revocation(entry)]
+                revocations = [entry for entry in earlier if entry.is_queued and entry.has_revocation()]
                 for submission in revocations:
                     submission.is_expedited = True
                 self._move_to_front([*revocations, cancel_all])
@@ -319,9 +328,9 @@ class AccountQueue:
         # The cancel-all would supersede an exported request with a lower number in its session.
         is_exported = submission.request.is_exported and submission.signer == cancel_all.signer
         is_repeated = all(map(cancel_all.payload.repeats_cancel, submission.cancel_scopes))
-        if self._options.nonce is not None and is_exported and not is_repeated:
+        if submission.nonce == self._options.nonce and is_exported and not is_repeated:
             return False
-        is_commutative = SCHEDULE not in submission.cancel_scopes and not _has_revocation(submission)
+        is_commutative = SCHEDULE not in submission.cancel_scopes and not submission.has_revocation()
         return is_commutative or self._is_replaced(submission, cancel_all)
 
     def _pass_waiting(self, submission: Submission, cancel_all: Submission) -> None:

@@ -28,7 +28,7 @@ class BatchSession(Session):
         super().__init__(options, signer, nonce)
         self._resubmit_cancels = resubmit_cancels
         self.closing_number = self._first_abandoned_number = closing_number
-        self._executed_number = 0  # The highest that is known to have executed with all of its actions.
+        self.executed_number = 0  # The highest that is known to have executed with all of its actions.
 
     def update_versions(self, clock: Clock, endpoint: str) -> list[Submission]:
         for submission in self.submissions:
@@ -39,14 +39,14 @@ class BatchSession(Session):
         return super().update_versions(clock, endpoint)
 
     def apply_receipt(self, executed: Submission, time_ms: int, read_previous: Callable[[], int]) -> list[Submission]:
-        self._executed_number = max(self._executed_number, executed.number)
+        self.executed_number = max(self.executed_number, executed.number)
         return super().apply_receipt(executed, time_ms, read_previous)
 
     def apply_substitute_receipt(
         self, replaced: Submission, time_ms: int, read_previous: Callable[[], int]
     ) -> list[Submission]:
         previous_number, self.proven_number = read_previous(), self.closing_number
-        self._executed_number = max(self._executed_number, previous_number)
+        self.executed_number = max(self.executed_number, previous_number)
         ended = [*self._unproven, *self.submissions]
         for submission in ended:
             submission.abandon_actions(PREDECESSOR_REASON)
@@ -65,7 +65,7 @@ class BatchSession(Session):
     def _can_resubmit_cancels(self, submission: Submission, block_time_ms: int) -> bool:
         """True if it has pending cancels and other actions, and its predecessor is the last that has executed."""
         has_cancels = submission.has_pending_cancels(block_time_ms) and not submission.payload.is_cancel_only
-        return has_cancels and submission.versions[0].after <= self._executed_number < submission.number
+        return has_cancels and submission.versions[0].after <= self.executed_number < submission.number
 
     def _has_undecided_predecessor(self, submission: Submission) -> bool:
         earlier = itertools.takewhile(lambda entry: entry is not submission, self.submissions)

@@ -119,8 +119,9 @@ class Request:
     """A request, which executes at most once however often it is submitted.
 
     One of `sign_actions` is signed by the client that submits it, possibly in several versions. Reading its id or its
-    bytes *exports* it: it gets no further version, and if it has none, one in a session of its own or in that of the
-    `session_nonce`. Any thread and any signal handler can call the methods. Only the properties are documented.
+    bytes *exports* it: it gets no further version, and if it has none, one in a session of its own or, without cancels,
+    in that of the `session_nonce`. Any thread and any signal handler can call the methods. Only the properties are
+    documented.
     """
 
     draft: RequestDraft | None = None
@@ -223,7 +224,8 @@ class Request:
         if self.draft is not None and not self.get_versions():
             self.draft.check_process()
             nonce, sequence = draw_nonce(), Sequence(1, 0) if self.draft.payload.is_ordered else None
-            if sequence and self.draft.session_nonce is not None:
+            # In the session of `session_nonce`, any later request would supersede its cancels.
+            if sequence and self.draft.session_nonce is not None and not self.draft.payload.cancel_scopes:
                 nonce, sequence = self.draft.session_nonce, Sequence(self.draft.reserve_number(), 0)
             self.set_first_version(self.draft.sign_payload(nonce, sequence))
         return self.get_versions()
@@ -265,8 +267,9 @@ def sign_drafts(drafts: list[RequestDraft]) -> list[Request]:
         raise InvalidInputError("a batch cannot have deposits or oracle prices, which are unordered")
     random_nonce, numbers = draw_nonce(), reserve_batch_numbers(len(drafts))
     requests = list(map(Request.from_draft, drafts))
+    has_cancels = any(draft.payload.cancel_scopes for draft in drafts)
     for request, draft, number, after in zip(requests, drafts, numbers, [0, *numbers], strict=False):
-        nonce = random_nonce if draft.session_nonce is None else draft.session_nonce
+        nonce = random_nonce if draft.session_nonce is None or has_cancels else draft.session_nonce
         request.set_first_version(draft.sign_payload(nonce, Sequence(number, after)))
         request.is_exported = True
     return requests

@@ -29,6 +29,9 @@ class RestartBarrier:
 
     def schedule_delivery(self, submission: Submission, time_ms: int, deliver_result: Callable[[], None]) -> None:
         """`time_ms` is the block time of the result."""
+        if submission.payload.is_cancel_only and submission.has_revocation():
+            deliver_result()  # The caller's next request can be the revocation of another stolen key.
+            return
         account_key = submission.account_key
         is_early = time_ms <= self._expiry_ms and account_key not in self._tasks
         if is_early and submission.number and has_owner_rights(submission.signer, account_key):

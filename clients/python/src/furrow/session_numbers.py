@@ -23,7 +23,7 @@ def _reserve_range(size: int) -> int:
     global _next_number
     with _lock:
         start = -(-max(_next_number, _NUMBERS_PER_NS * time.time_ns()) // size) * size
-        _next_number = start + size + 2  # The number after a batch is for the cancels of its failed request.
+        _next_number = start + size
     return start
 
 

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Protocol
 
-from furrow.actions import ACTION_CODEC, ScheduleCancelAll
+from furrow.actions import ACTION_CODEC, RevokeTradeKey, ScheduleCancelAll
 from furrow.keys import Key
 from furrow.payload import CancelScope, EncodedActions, Payload, get_cancel_scope
 from furrow.requests import MAX_ACTIONS, Request, SignedRequest
@@ -128,6 +128,9 @@ class Submission:
 
     def has_pending_cancels(self, block_time_ms: int) -> bool:
         return bool(self.cancel_scopes) and block_time_ms <= self.cancel_deadline_ms
+
+    def has_revocation(self) -> bool:
+        return any(cancel_type is RevokeTradeKey for cancel_type, _ in self.cancel_scopes)
 
     def can_take_effect(self, block_time_ms: int) -> bool:
         """A void cancel counts, because it would remove a later order with its id."""
