@@ -1,14 +1,17 @@
 """The Python client's session rules without I/O, against a model of the chain's rule and an arbitrary network."""
 
+import asyncio
 import pickle
 import random
 import time
+from types import SimpleNamespace
 
 import pytest
 
 import furrow
 from furrow.account_queue import SESSION_CHANGE_TIMEOUT_S, AccountQueue
 from furrow.requests import RequestDraft, sign_drafts
+from furrow.restart_barrier import RestartBarrier
 from furrow.session import Clock, SessionOptions
 from furrow.submission import make_submission
 from furrow.void_cancels import remove_void_cancels, select_earlier_submissions
@@ -421,7 +424,7 @@ def export_actions(client, *actions):
 
 def test_first_request_with_a_session_nonce_is_sent_at_once_and_supersedes_earlier_exports():
     earlier_client = ModelClient(nonce=7)
-    exported = [export_actions(earlier_client, CANCEL_ALL), *sign_drafts([earlier_client.make_draft(WITHDRAWAL)] * 2)]
+    exported = [export_actions(earlier_client, BID), *sign_drafts([earlier_client.make_draft(WITHDRAWAL)] * 2)]
     first = decode_current(ModelClient(nonce=7).submit_actions(CANCEL))
     for body, sequence in (request.get_versions()[0].decode_body() for request in exported):
         assert body.nonce == 7 and sequence.number < first.number
@@ -439,20 +442,75 @@ def test_waiting_request_with_a_session_nonce_does_not_supersede_a_later_export(
     client = ModelClient(nonce=7)
     client.get_clock = lambda: Clock(client.time_ms, 0)
     order = client.submit_actions(BID)
-    cancel = client.submit_request(export_actions(client, CANCEL))
+    withdrawal = client.submit_request(export_actions(client, WITHDRAWAL))
     del client.get_clock
     client.advance_time(0)
     client.apply_receipt(order, previous_number=0)
-    assert decode_current(cancel).number > order.number
+    assert decode_current(withdrawal).number > order.number
 
 
-def test_superseded_export_fails_at_once_and_delays_nothing():
+def test_superseded_export_without_cancels_fails_at_once_and_delays_nothing():
     client = ModelClient(nonce=7)
-    request = export_actions(client, CANCEL)
+    request = export_actions(client, WITHDRAWAL)
     client.apply_receipt(client.submit_actions(BID), previous_number=0)
-    cancel = client.submit_request(request)
-    assert (cancel.is_queued, cancel.list_undecided_versions()) == (False, [])
+    withdrawal = client.submit_request(request)
+    assert (withdrawal.is_queued, withdrawal.list_undecided_versions()) == (False, [])
     assert decode_current(client.submit_actions(BID)).after == 0
+
+
+@pytest.mark.parametrize("is_batch", [False, True])
+@pytest.mark.parametrize("actions", [[CANCEL], [REVOCATION, CANCEL_ALL], [SCHEDULE], [CANCEL, BID]])
+def test_later_request_with_a_session_nonce_does_not_supersede_an_exported_cancel(actions, is_batch):
+    client = ModelClient(nonce=7)
+    request = sign_drafts([client.make_draft(*actions)])[0] if is_batch else export_actions(client, *actions)
+    client.apply_receipt(client.submit_actions(BID), previous_number=0)
+    cancel, order = client.submit_request(request), client.submit_actions(BID)
+    assert decode_current(cancel).actions == actions and decode_current(cancel).nonce != 7
+    assert order.current is None
+    client.apply_receipt(cancel, previous_number=0)
+    assert decode_current(order).actions == [BID]
+
+
+@pytest.mark.xfail(strict=True, reason="an export with cancels is not in the session of the session_nonce")
+def test_restart_with_a_session_nonce_ends_an_exported_cancel():
+    body, _ = export_actions(ModelClient(nonce=7), CANCEL_ALL).get_versions()[0].decode_body()
+    assert body.nonce == decode_current(ModelClient(nonce=7).submit_actions(BID)).nonce
+
+
+@pytest.mark.parametrize("nonce", [None, 7])
+def test_failed_batch_request_keeps_its_cancel_after_a_request_outside_the_batch(nonce):
+    client = ModelClient(nonce=nonce)
+    first, requote = sign_drafts([client.make_draft(BID), client.make_draft(CANCEL, BID)])
+    client.apply_receipt(client.submit_request(first), previous_number=0)
+    client.apply_receipt(client.submit_actions(WITHDRAWAL), previous_number=0)
+    client.advance_time(3500)
+    client.submit_request(requote)
+    client.advance_time(1)
+    client.advance_time(1)
+    assert [decode_current(entry).actions for entry in client.queue.iterate_admitted()] == [[CANCEL]]
+
+
+@pytest.mark.parametrize(
+    "actions",
+    [
+        [REVOCATION, CANCEL_ALL],
+        pytest.param([CANCEL], marks=pytest.mark.xfail(strict=True, reason="it waits for trade keys' old orders")),
+    ],
+)
+def test_restart_barrier_does_not_delay_the_result_of_a_cancel(actions):
+    async def count_immediate_deliveries():
+        queries = SimpleNamespace(transport=SimpleNamespace(settings=furrow.Settings(session_nonce=7)))
+        barrier, submission, deliveries = (
+            RestartBarrier(queries, 3000),
+            ModelClient(nonce=7).submit_actions(*actions),
+            [],
+        )
+        barrier.schedule_delivery(submission, 0, lambda: deliveries.append(submission))
+        delivery_count = len(deliveries)
+        await barrier.close()
+        return delivery_count
+
+    assert asyncio.run(count_immediate_deliveries()) == 1
 
 
 class Simulation:
