@@ -52,7 +52,9 @@ A number ends only the requests of its own session, and a restarted program cann
 
 | Option | Verdict |
 |---|---|
-| **Number exported requests and batches in the fixed nonce's session** | Chosen. One result ends them all, whatever their lifetimes. The export fixes the number, so a later request supersedes one that was signed in advance |
+| **Number exported requests and batches in the fixed nonce's session** | Chosen for those without cancels. One result ends them all, whatever their lifetimes. The export fixes the number, so a later request supersedes one that was signed in advance |
+| The same for those with cancels | Built, and removed. A logged cancel or revocation was lost if another request was submitted first. They have a random nonce again |
+| The same, and send a superseded export's cancels again | It changes the logged id, and cannot help a watchdog that holds only the bytes. The chain cannot tell those bytes from a delayed request of an earlier run |
 | A second fixed session for exports | It needs a no-op at each start, which every first result would wait for, and exports would still supersede each other |
 | A chain rule by which the owner's number ends its trade keys' requests | One more lookup for each request of a trade key, in one direction only, and it breaks programs that use one nonce for all keys |
 | A committed marker of the latest expiry, which the next run reads | A cancel of a trade key would wait for the owner's allowance |
@@ -62,5 +64,5 @@ A number ends only the requests of its own session, and a restarted program cann
 
 The wrong guess was that a wait of one lifetime at the start is harmless. It broke three promises to mend one.
 
-No request waits now, and no lifetime changes. The owner's results in the first 3 s cost one query, and wait out the 3 s if the account has a trade key. Numbers take 9 bytes.
-What remains: a request of another key than the first result's only expires, unless it is a trade key's order and the result is the owner's.
+No request waits now, and no lifetime changes. The owner's results in the first 3 s cost one query, and wait out the 3 s if the account has a trade key. The result of a request of only cancels with a revocation does not wait, because the next call can revoke another stolen key. Numbers take 9 bytes.
+What remains: a request of another key than the first result's only expires, unless it is a trade key's order and the result is the owner's, of no revocation. An export or a batch with cancels also only expires.
