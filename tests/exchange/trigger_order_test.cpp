@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "exchange_fixture.h"
 
 namespace furrow::exchange {
@@ -349,6 +351,32 @@ TEST_F(TriggerOrderTest, FiringAndLiquidationWaitForALiveBidBehindSkippedOrders)
     EXPECT_GT(select_events<TriggerOrderFired>(events).size() + select_events<AccountLiquidated>(events).size(), 1);
     block_interval_ms_ = 250;
   }
+}
+
+// Expected to fail: a known issue. The blocked liquidation in market 0 keeps the pass of all markets from ending.
+TEST_F(TriggerOrderTest, LiquidationBehindSkippedOrdersDelaysNoOtherMarketsMarkPrice) {
+  constexpr std::uint32_t kAttacker = 2;
+  config_.limits.max_bulk_cancels_per_second = 1'000;
+  start_with_dollars({10'100, 10'000'000, 50'000});
+  execute_trade(kTrader, kMaker);
+  execute_trade(kAttacker, kMaker, 1'000, 1);
+  set_oracle_price(95'000);
+  std::vector<Action> bids;
+  bids.reserve(100);
+  for (std::uint64_t id = 0; id < 100; ++id) bids.emplace_back(make_order(id, Side::buy, 94'480, 200));
+  add_request(kAttacker, bids);
+  ASSERT_THAT(list_rejections(execute_block()), IsEmpty());
+  block_interval_ms_ = 1;
+  execute_request(kAttacker, {ScheduleCancelAll{block_.time_ms + 1}});
+  block_.detach_pool_count = 4;
+  ASSERT_THAT(select_events<AccountLiquidated>(set_oracle_price(94'500)), testing::Not(IsEmpty()));
+  add_oracle_prices({99'900, 99'900}, 1);
+  for (int count = 0; count < 3; ++count) {
+    block_.detach_pool_count = 4;
+    execute_block();
+  }
+  ASSERT_EQ(get_market(1).oracle_price, Price{99'900});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_market(1).mark_price, Price{99'900}), "mark_price");
 }
 
 TEST_F(TriggerOrderTest, CancelAllOfOpeningTriggerOrdersNeedsNoAllowance) {
