@@ -29,12 +29,18 @@ first, and for the other lots in a second, budgeted firing of the same block.
 | Limit only the orders that a fill enlarges | Three stop-losses, each for the owner's quantity, would close three times that outside the budget |
 | One order that is exempt in part | The record of a resting order has one flag |
 
+## The second fix was incomplete
+
+It subtracted every close of the owner from the exempt lots. An independent, model-run test doubled a position of $30,000 with a trade key and used up the budget. The owner revoked the key and sold the added lots, which
+left 0 exempt lots, and its stop-loss filled nothing. Now only the fills of fired orders are subtracted, and other closes only limit the exempt lots to the position. A fired order can rest and fill later, so its
+record has the flag `is_fired`, in a reserved byte. The exempt lots still cannot exceed the earlier position plus the owner's own increases.
+
 ## Tests and cost
 
-`LossBudgetTest.OwnersExitIsBudgetedOnceATradeKeyEnlargesItsEntry`, `NoTradeOfATradeKeyPutsTheOwnersLotsUnderTheBudget` and the four `OwnersStop...` tests. `StolenKeyTest` searches at random, and finds the theft under version 5.
+`LossBudgetTest.OwnersExitIsBudgetedOnceATradeKeyEnlargesItsEntry`, `NoTradeOfATradeKeyPutsTheOwnersLotsUnderTheBudget` `OwnerKeepsItsExemptLotsAfterSellingATradeKeysLots`, `FillOfARestingStopLimitUsesTheExemptionOfOtherStopLosses` and the four `OwnersStop...` tests. `StolenKeyTest` searches at random, and finds the theft under version 5.
 The search for profit had missed it because it removes the loss budget.
 
-The table takes 8 bytes for each slot, and each fill of an account with trigger orders visits those of its market once more. The owner's own closes count against the exempt lots first.
+The table takes 8 bytes for each slot, and each fill of an account with trigger orders visits those of its market once more.
 
 Only one order can rest under a client order id. If the budget covers the whole quantity at the limit price, the remainder of a split stop-limit rests as one budgeted order, so later losses of a trade key can still cancel it.
-Otherwise only the exempt lots rest, and the key's lots keep no stop-loss.
+Otherwise only the exempt lots rest, and the key's lots [keep no stop-loss](split-stop-limit-drops-lots.md).

@@ -250,7 +250,8 @@ struct Order {
   std::uint8_t is_from_trade_key;  // A trade key placed it, or replaced it last.
   std::uint8_t is_detached;        // See DetachedOrders.
   std::uint8_t has_exits;          // It is the entry of a bracket order.
-  std::array<std::uint8_t, 4> reserved;
+  std::uint8_t is_fired;           // A trigger order placed it. Version 5 leaves it 0.
+  std::array<std::uint8_t, 3> reserved;
   FURROW_RECORD(Order, id, client_order_id, price, account, margin_per_lot, market_index, resting_lots, filled_lots,
                 good_till_ms, is_sell, is_post_only, is_reduce_only)
 

@@ -35,7 +35,9 @@ void update_exempt_quantities(State& state, const Order& order, std::uint64_t lo
         exempt.has_enlarged_entry = 1;
       }
     } else if (!is_increase) {
-      exempt_lots = std::min(exempt_lots - std::min(exempt_lots, lots), position);
+      // Trigger orders share one exemption. The owner's other orders close a trade key's lots first.
+      if (order.is_fired != 0) exempt_lots -= std::min(exempt_lots, lots);
+      exempt_lots = std::min(exempt_lots, position);
     } else if (is_entry || exempt.has_enlarged_entry == 0) {
       exempt_lots = std::min(exempt_lots + lots, position);
     }

@@ -246,17 +246,37 @@ TEST_F(LossBudgetTest, OwnersRestingStopLimitKeepsAnOrderForATradeKeysLots) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_closed_or_protected), "is_closed_or_protected");
 }
 
-// Expected to fail: a known issue. The owner's sale counts against the exempt lots first.
 TEST_F(LossBudgetTest, OwnerKeepsItsExemptLotsAfterSellingATradeKeysLots) {
+  for (const bool is_maker : {false, true}) {
+    for (const std::uint64_t sold_lots : {kLots / 2, kLots, 3 * kLots / 2}) {
+      start_with_trade_key();
+      execute_trade(0, 1);
+      execute_request(0, {PlaceTriggerOrder{{0}, Side::sell, TriggerKind::stop_loss, {99'900}, {2}}});
+      ASSERT_EQ(count_filled_lots(trade_with_accomplice(Side::buy, kMarkPrice, kLots)), kLots);
+      PlaceOrder close = make_order(3, Side::sell, kMarkPrice, sold_lots);
+      close.is_reduce_only = true;
+      if (is_maker) add_request(0, {close});
+      add_request(1, {make_order(3, Side::buy, kMarkPrice, sold_lots)});
+      if (!is_maker) add_request(0, {close});
+      ASSERT_EQ(count_filled_lots(execute_block()), sold_lots);
+      execute_request(0, {SetTradeKeyLossLimit{0}});
+      execute_request(1, {make_order(2, Side::buy, 99'400, 2 * kLots)});
+      EXPECT_EQ(count_filled_lots(set_oracle_price(99'900)), std::min(kLots, (2 * kLots) - sold_lots))
+          << is_maker << ' ' << sold_lots;
+    }
+  }
+}
+
+TEST_F(LossBudgetTest, FillOfARestingStopLimitUsesTheExemptionOfOtherStopLosses) {
   start_with_trade_key();
   execute_trade(0, 1);
-  execute_request(0, {PlaceTriggerOrder{{0}, Side::sell, TriggerKind::stop_loss, {99'900}, {2}}});
-  trade_with_accomplice(Side::buy, kMarkPrice, kLots);
-  execute_trade(1, 0);
+  execute_request(0, {PlaceTriggerOrder{{0}, Side::sell, TriggerKind::stop_loss, {99'900}, {2}, {}, Price{99'000}},
+                      PlaceTriggerOrder{{0}, Side::sell, TriggerKind::stop_loss, {99'800}, {3}}});
+  ASSERT_EQ(count_filled_lots(trade_with_accomplice(Side::buy, kMarkPrice, kLots)), kLots);
   execute_request(0, {SetTradeKeyLossLimit{0}});
-  execute_request(1, {make_order(2, Side::buy, 99'400, kLots)});
-  const std::uint64_t filled_lots = count_filled_lots(set_oracle_price(99'900));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(filled_lots, kLots), "filled_lots");
+  set_oracle_price(99'900);
+  ASSERT_EQ(count_filled_lots(execute_request(1, {make_order(2, Side::buy, 99'000, 2 * kLots)})), kLots);
+  EXPECT_EQ(count_filled_lots(set_oracle_price(99'800)), 0);
 }
 
 TEST_F(LossBudgetTest, OwnersStopLossesShareTheirExemption) {

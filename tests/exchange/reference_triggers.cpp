@@ -197,7 +197,8 @@ void ReferenceModel::update_exempt_lots(ModelTrigger& trigger, const ModelOrder&
                                               is_entry ? Integer{trigger.quantity.value().value} : max_lots);
     trigger.has_enlarged_entry = trigger.has_enlarged_entry || is_entry;
   } else if (trigger.exempt_lots && (growth < 0 || is_entry || !trigger.has_enlarged_entry)) {
-    trigger.exempt_lots = std::clamp<Integer>(*trigger.exempt_lots + growth, 0, std::min(position, max_lots));
+    const Integer change = growth > 0 || order.is_fired ? growth : 0;
+    trigger.exempt_lots = std::clamp<Integer>(*trigger.exempt_lots + change, 0, std::min(position, max_lots));
   }
 }
 

@@ -10,6 +10,7 @@ from .state import ACTIVE, CANCEL_REASON, EVENT, MAX_PRICE, SIGNS, Account, Orde
 
 GOOD_TILL_CANCEL, IMMEDIATE_OR_CANCEL, FILL_OR_KILL, POST_ONLY = range(4)
 MAX_QUANTITY = 2**48 - 1
+NO_ACTION_INDEX = 65_535
 FREE_STEP_COUNT = 16
 CANCEL_REASONS = {"account_order_limit": "order_limit", "exchange_order_limit": "order_limit"}
 
@@ -175,6 +176,7 @@ class Orders(Matching):
             account, 0, client_order_id, market, side, price, quantity, 0, is_post_only, is_reduce_only, good_till_ms
         )
         order.is_from_trade_key = self.is_signed_by_trade_key
+        order.is_fired = action_index == NO_ACTION_INDEX
         if reason := self.admit_order(order, can_rest, None):
             return reason
         if time_in_force == FILL_OR_KILL and (reason := self.check_fill_or_kill(order)):

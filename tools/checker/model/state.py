@@ -59,6 +59,7 @@ class Order:
     bracket_number: int = 0  # Common to an entry and its exits.
     cancel_scope: int | None = None  # Of the widest bulk cancel that has cancelled it. None while it is live.
     is_detached: bool = False
+    is_fired: bool = False
 
     def get_margin(self) -> int:
         return (self.open_quantity - self.closing_lots) * self.margin_per_lot

@@ -6,11 +6,10 @@ from dataclasses import dataclass
 from ..codec import Record, encode
 from .loss_budget import NO_LOSS_LIMIT_PPM
 from .matching import Match
-from .orders import GOOD_TILL_CANCEL, IMMEDIATE_OR_CANCEL, MAX_QUANTITY, Orders
+from .orders import GOOD_TILL_CANCEL, IMMEDIATE_OR_CANCEL, MAX_QUANTITY, NO_ACTION_INDEX, Orders
 from .state import ACTIVE, CANCEL_REASON, EVENT, MAX_PRICE, SELL, SIGNS, Account, Market, Order, clamp_value
 
 STOP_LOSS = 0
-NO_ACTION_INDEX = 65_535
 MAX_COUNT_PER_MARKET = 32
 MAX_COUNT_PER_ACCOUNT = 1_024
 MAX_OPENING_COUNT = 128
@@ -259,7 +258,8 @@ class Triggers(Orders):
                 trigger.exempt_lots = clamp_value(old_lots, 0, trigger.info["quantity"] if is_entry else MAX_QUANTITY)
                 trigger.has_enlarged_entry |= is_entry
             elif trigger.exempt_lots is not None and (growth < 0 or is_entry or not trigger.has_enlarged_entry):
-                trigger.exempt_lots = clamp_value(trigger.exempt_lots + growth, 0, min(position, MAX_QUANTITY))
+                change = growth if growth > 0 or order.is_fired else 0
+                trigger.exempt_lots = clamp_value(trigger.exempt_lots + change, 0, min(position, MAX_QUANTITY))
 
     def add_exit_lots(self, entry: Order, lots: int) -> None:
         if self.rules_version >= 6 and lots:
