@@ -123,8 +123,8 @@ test("another instance dates open orders, and cancels only in the given market",
   const { timestamp } = await exchange.createLimitBuyOrder(symbol, 1, 990, { clientOrderId: 7 });
   const stop = await exchange.createTriggerOrder(symbol, "market", "buy", 1, undefined, 1100);
   const other = openExchange(context, { privateKey: exchange.privateKey });
-  await other.fetchOpenOrders();
   for (const instance of [exchange, other]) {
+    instance.options.settings = { ...instance.options.settings, failoverTimeoutMs: 15_000 };
     for (const id of ["7", stop.id]) await assert.rejects(instance.cancelOrder(id, otherSymbol), ccxt.InvalidOrder);
   }
   assert.equal((await other.fetchOrder("7")).timestamp, timestamp);
@@ -136,9 +136,8 @@ test("another instance dates open orders, and cancels only in the given market",
   await exchange.editOrder("7", symbol, "limit", "buy", 1, 991);
   assertMembers(await other.cancelOrder("7", symbol), { status: "canceled", price: 991 });
   await other.createLimitBuyOrder(otherSymbol, 1, 990, { clientOrderId: 7 });
-  await exchange.fetchOpenOrders();
   await assert.rejects(exchange.cancelOrder("7", symbol), ccxt.InvalidOrder);
-  context.mock.method(globalThis, "fetch", () => Promise.reject(new Error("a known order's cancel needs no query")));
+  context.mock.method(globalThis, "fetch", () => Promise.reject(new Error("a cancel needs no successful query")));
   assertMembers(await other.cancelOrder("7", otherSymbol), { status: "canceled" });
   assertMembers(await exchange.cancelOrder(stop.id, symbol), { status: "canceled" });
 });

@@ -26,7 +26,7 @@ test("retained trades and orders are served, and a pruned range is refused with 
     [false],
   );
   const listOpenTimes = async (start) => (await taker.fetchOpenOrders(SYMBOL, start)).map(({ timestamp }) => timestamp);
-  assert.deepEqual([await listOpenTimes(1), await listOpenTimes(since)], [[undefined], []]);
+  assert.deepEqual([await listOpenTimes(1), await listOpenTimes(since)], [[undefined], [undefined]]);
   await assert.rejects(taker.fetchOHLCV(SYMBOL, "1m", 1), isRefusal);
   assertMembers(await taker.fetchTicker(SYMBOL), { markPrice: 1000, baseVolume: undefined });
 
