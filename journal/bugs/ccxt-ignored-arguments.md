@@ -19,7 +19,14 @@ The first attempt lost cancels after a `RequestTimeout`, as two further independ
 - `ccxt_cancel_misses_edited_order`: a cancel with a symbol named a cached order id, which an undecided edit replaced. The fallback was a second request, which the timeout prevented.
   A trigger order's cancel had the same flaw. A cancel now always names the client order id, and one action covers both kinds unless the instance knows the order as a plain one.
 
-A query before each cancel would hold it during a leader's stall. So only an id that the instance has last seen in another market is looked up, and only a proof refuses the cancel.
+A query before each cancel would hold it during a leader's stall. So that fix looked up only an id that the instance had last seen in another market.
+
+A third review, now in `ccxt-cancels.test.js` and `ccxt-conventions.test.js`, found three defects in it:
+
+- After a restart, or after a rejected duplicate id had overwritten the cache, `cancelOrder` with a wrong symbol removed another market's stop-loss. No cache can tell the market of an id that another program may reuse.
+  Each id but the instance's own random ones is now looked up, for at most a third of `failoverTimeoutMs` or `timeout`. Only a proof refuses the cancel, and a failed or late lookup lets it proceed.
+- With `settings.trustedEpochId`, any change of a setting made every call throw `unknown option`, because that option reached `resolveSettings`. It now goes only to the client's constructor, and a changed id opens another client, as a changed chain id does.
+- A removed endpoint kept getting orders, because its connection stayed the target. `Sender.requireTarget` now drops a target that is not among the endpoints.
 
 ## Tests
 
@@ -27,5 +34,5 @@ A query before each cancel would hold it during a leader's stall. So only an id 
 
 ## Cost
 
-The symbol of a cancel is not checked for an id that the instance has neither placed nor listed. An open connection to a removed endpoint carries requests until it fails.
+A cancel with a symbol and an id that the instance has not generated waits for one query, or two for a trigger order. If they stall, it waits 1 s by default, and its symbol is not checked.
 Each cache holds up to 100,000 orders.

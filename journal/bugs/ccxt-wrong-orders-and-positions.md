@@ -23,6 +23,13 @@ Status: fixed. Found by the independent, model-run tests in the table, and by re
 | The same review | `fetchOpenOrders(symbol, since)` was refused, unlike in 0.5.0; pruning silently shortened a page | An unknown time was an error; a short page had no mark | Undated orders are listed; the rows have `info.isPageComplete: false` |
 | The same review | A reduce-only order for 5 of a position of 0.5 had `remaining: 5` | The cancelled excess was counted | An open order's amount is what has filled and what rests |
 
+A third review found two defects in those fixes:
+
+- `fetchOpenOrders(symbol, since)` returned no orders on pruning nodes (`ccxt-pruning.test.js`). It dropped undated orders if an endpoint served any page at `since`, but a pruning node serves an empty page with a cursor, and an archive can have a later gap.
+  The inference is deleted: an undated order is always listed, even if it is older than `since`.
+- A stop-loss that the chain splits into exempt and budgeted lots showed only its last firing's fills (`ccxt-orders.test.js`). The link demanded a cancelled remainder and a trigger price one tick beyond the mark price, but a split or blocked firing keeps the price, and an unpaid retry moves it further.
+  Those prices alone would also match a reuse of the id, so the successor's `trigger_order_placed` must be in the firing's block. That costs one block query for each such candidate.
+
 ## Tests
 
 `clients/typescript/test/localnet/ccxt-conventions.test.js`, `ccxt-orders.test.js` and `ccxt-pruning.test.js`.

@@ -30,7 +30,7 @@ interface Options {
   endpoints: string[];
   chainId?: string;
   collateralCode: string;
-  settings?: Partial<Settings>;
+  settings?: Partial<Settings> & { trustedEpochId?: string };
 }
 
 interface Configuration extends Options {
@@ -40,7 +40,9 @@ interface Configuration extends Options {
 }
 
 function selectSettings({ settings, timeoutMs }: Configuration): Partial<Settings> {
-  return { ...settings, queryTimeoutMs: settings?.queryTimeoutMs ?? timeoutMs };
+  const selected = { ...settings, queryTimeoutMs: settings?.queryTimeoutMs ?? timeoutMs };
+  delete selected.trustedEpochId; // An option of the client's verifier, which `resolveSettings` rejects.
+  return selected;
 }
 
 function normalizeHex(text: string | undefined): string {
@@ -112,7 +114,7 @@ export class Context {
 }
 
 interface Connection {
-  /** The chain id and the credentials. */
+  /** The chain id, the trusted epoch id and the credentials. */
   identity: string;
   context: Promise<Context>;
   callCount: number;
@@ -183,8 +185,8 @@ export class ConnectedExchange extends ccxt.Exchange {
 
   /** A program can assign credentials at any time. */
   private selectConnection(configuration: Configuration): Connection {
-    const { chainId, privateKey, walletAddress } = configuration;
-    const identity = [chainId, privateKey, walletAddress].map(normalizeHex).join();
+    const { chainId, privateKey, walletAddress, settings } = configuration;
+    const identity = [chainId, settings?.trustedEpochId, privateKey, walletAddress].map(normalizeHex).join();
     this.currentConnection = this.connections.get(identity) ?? {
       identity,
       context: this.openContext(configuration),
@@ -227,7 +229,8 @@ export class ConnectedExchange extends ccxt.Exchange {
     const key = privateKey ? await Key.importSeed(parseHex(privateKey)) : undefined;
     const owner = walletAddress ? parseHex(walletAddress) : undefined;
     const genesis = await fetchGenesis(endpoints, chainId, timeoutMs);
-    const client = new Client({ ...selectSettings(configuration), endpoints, genesis, key, owner });
+    const trustedEpochId = configuration.settings?.trustedEpochId;
+    const client = new Client({ ...selectSettings(configuration), endpoints, genesis, key, owner, trustedEpochId });
     return new Context(this, client, configuration);
   }
 }

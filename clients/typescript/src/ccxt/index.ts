@@ -6,7 +6,7 @@ import { bytesToHex } from "../encoding/bytes.js";
 import type { Action, Fill, RejectReason, Side } from "../encoding/records.js";
 import type { Market } from "../market.js";
 import { ActionRejectedError } from "../market-orders.js";
-import { HistoryUnavailableError, UnavailableError } from "../errors.js";
+import { HistoryUnavailableError } from "../errors.js";
 import { CANDLE_INTERVALS, type OrderStatus } from "../queries/unverified.js";
 import type { Result } from "../requests/outcomes.js";
 import {
@@ -29,6 +29,8 @@ import { convertTrigger } from "./trigger-firings.js";
 /** ccxt's TICK_SIZE, which it does not export. */
 const TICK_SIZE_PRECISION_MODE = 4;
 const DEFAULT_TIMEOUT_MS = 30_000;
+/** With the default `failoverTimeoutMs`, the lookup of a cancel's market takes at most 1 s. */
+const CANCEL_LOOKUP_TIMEOUT_DIVISOR = 3;
 const CAPABILITIES =
   `swap cancelAllOrders cancelAllOrdersAfter cancelOrder closePosition createLimitOrder createMarketOrder createOrder
   createOrderWithTakeProfitAndStopLoss createPostOnlyOrder createReduceOnlyOrder createStopLossOrder createTakeProfitOrder
@@ -99,19 +101,32 @@ async function cancelByClientOrderId(context: Context, clientOrderId: bigint, is
   }
 }
 
+/** True only with a proof. The unverified status avoids the download of all open orders for a correct `market`. */
+async function isOpenInOtherMarket(context: Context, clientOrderId: bigint, market: Market): Promise<boolean> {
+  const isInOtherMarket = (order: { clientOrderId: bigint; market: number }) =>
+    order.clientOrderId === clientOrderId && order.market !== market.index;
+  const order = await fetchPlacedOrderStatus(context, clientOrderId).catch(() => null);
+  if (order?.status === "open" && order.market === market.index) return false;
+  if ((await context.fetchOwnAccount()).triggerOrders.some(isInOtherMarket)) return true;
+  return order?.status === "open" && (await context.client.fetchOpenOrders()).orders.some(isInOtherMarket);
+}
+
 /**
- * No cancel action names a market, and a cancel must not depend on a query. So it looks up only an id that this
- * instance has last seen in another market, and throws only for a proof that the order is still there.
+ * No cancel action names a market, and another program can reuse any id but a random one. A cancel must not depend on
+ * a query, so it proceeds if the lookup fails or exceeds its timeout.
  */
 async function checkCancelMarket(context: Context, clientOrderId: bigint, market: Market): Promise<void> {
-  if ((context.orders.knownOrders.get(clientOrderId)?.market ?? market.index) === market.index) return;
-  const openOrders = await fetchOpenOrders(context).catch((error: unknown) => {
-    if (error instanceof UnavailableError) return null;
-    throw error;
-  });
-  const orders = openOrders ? [...openOrders.orders, ...openOrders.triggerOrders] : [];
-  if (orders.some((order) => order.clientOrderId === clientOrderId && order.market !== market.index))
-    throw new ccxt.InvalidOrder(`furrow: the open order ${clientOrderId} is not in ${market.symbol}`);
+  if (context.orders.marketsByRandomId.get(clientOrderId) === market.index) return;
+  const { failoverTimeoutMs } = context.client.endpoints.settings;
+  const timeoutMs = Math.min(failoverTimeoutMs, context.timeoutMs) / CANCEL_LOOKUP_TIMEOUT_DIVISOR;
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const timeout = new Promise<false>((resolve) => (timer = setTimeout(resolve, timeoutMs, false)));
+  const isMismatch = await Promise.race([
+    isOpenInOtherMarket(context, clientOrderId, market).catch(() => false),
+    timeout,
+  ]);
+  clearTimeout(timer);
+  if (isMismatch) throw new ccxt.InvalidOrder(`furrow: the open order ${clientOrderId} is not in ${market.symbol}`);
 }
 
 /** Returns the status of a resting order, or throws the cause for which `editOrder` cannot change it. */
@@ -322,7 +337,8 @@ export class furrow extends ExchangeQueries {
       parameters,
     );
     const isTrigger = action.type === "place_trigger_order";
-    context.orders.knownOrders.set(action.clientOrderId, { market: market.index, isTrigger });
+    context.orders.knownOrders.set(action.clientOrderId, { isTrigger });
+    if (isAbsent(parameters.clientOrderId)) context.orders.marketsByRandomId.set(action.clientOrderId, market.index);
     const timeInForce = "timeInForce" in action ? action.timeInForce : undefined;
     const isReduceOnly = "isReduceOnly" in action && action.isReduceOnly;
     return { ...convertResult(context, await context.executeAction(action), { timeInForce, isReduceOnly }), type };

@@ -17,7 +17,9 @@ class BoundedMap<Key, Value> extends Map<Key, Value> {
 
 export class OrderCache {
   /** By client order id, the order that was last placed or listed. Another program can have reused the id since. */
-  readonly knownOrders = new BoundedMap<bigint, { market: number; isTrigger: boolean }>();
+  readonly knownOrders = new BoundedMap<bigint, { isTrigger: boolean }>();
+  /** By each client order id that this instance has generated, the index of its market. */
+  readonly marketsByRandomId = new BoundedMap<bigint, number>();
   /** By order id. */
   readonly orderTimesMs = new BoundedMap<bigint, bigint>();
   /** By order id, the trigger order that has placed it. */

@@ -40,7 +40,7 @@ export async function fetchOpenOrders(context: Context): Promise<OpenOrders> {
   const { orders } = await context.client.fetchOpenOrders();
   orders.sort((first, second) => Number(first.orderId - second.orderId));
   for (const order of [...account.triggerOrders, ...orders])
-    context.orders.knownOrders.set(order.clientOrderId, { market: order.market, isTrigger: "triggerId" in order });
+    context.orders.knownOrders.set(order.clientOrderId, { isTrigger: "triggerId" in order });
   const restingIds = new Set(orders.map(({ clientOrderId }) => clientOrderId));
   const triggerOrders = account.triggerOrders
     .filter(({ clientOrderId }) => !restingIds.has(clientOrderId))
@@ -60,11 +60,6 @@ async function fetchCreations({ client: { endpoints } }: Context, account: Accou
     if (error instanceof HistoryUnavailableError) return null;
     throw error;
   }
-}
-
-/** True if an endpoint has the order history of `timeMs`, so that each pruned placement is earlier. */
-export async function isHistoryRetained(context: Context, account: Account, timeMs: number): Promise<boolean> {
-  return (await fetchCreations(context, account, { start_ms: timeMs, end_ms: timeMs + 1, limit: 1 })) !== null;
 }
 
 function needsTimeSearch({ orderTimesMs, prunedTimesMs }: OrderCache, orderId: bigint): boolean {

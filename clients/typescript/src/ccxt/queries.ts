@@ -22,7 +22,7 @@ import {
 import { CandleReader } from "./candles.js";
 import { ConnectedExchange, type Context } from "./connection.js";
 import { FillReader } from "./fills.js";
-import { fetchLatestOrder, fetchOpenOrdersWithHistory, isHistoryRetained, type OpenOrders } from "./order-lookup.js";
+import { fetchLatestOrder, fetchOpenOrdersWithHistory, type OpenOrders } from "./order-lookup.js";
 import { getTimestamp, selectStatementRows } from "./paging.js";
 import { addEarlierFills, convertFiredOrder, convertTrigger, loadEarlierFirings } from "./trigger-firings.js";
 
@@ -178,13 +178,10 @@ export class ExchangeQueries extends ConnectedExchange {
         triggerOrders: trigger === false ? [] : openOrders.triggerOrders.filter(isInMarket),
       });
       const needsTimes = !!range.since || range.until !== Infinity || range.limit !== Infinity;
-      const { account, orders, triggerOrders } = await fetchOpenOrdersWithHistory(context, selectOrders, needsTimes);
-      const isDated = ({ orderId }: { orderId: bigint }) => cache.orderTimesMs.has(orderId);
-      const omitsPruned =
-        !!range.since && !orders.every(isDated) && (await isHistoryRetained(context, account, range.since));
+      const { orders, triggerOrders } = await fetchOpenOrdersWithHistory(context, selectOrders, needsTimes);
       const rows = [
         ...triggerOrders.map((order) => convertTrigger(context, order, "open")),
-        ...(omitsPruned ? orders.filter(isDated) : orders).map((order) =>
+        ...orders.map((order) =>
           converter.convertOrder(
             addEarlierFills(
               cache,
@@ -316,11 +313,12 @@ export class ExchangeQueries extends ConnectedExchange {
   ): Promise<ccxt.Order[]> {
     return selectStatementRows(range, (times) =>
       // A replaced order continues in a later row.
-      convertRows(context, context.client.iterateOrderHistory({ market, ...times }), (order) => {
+      convertRows(context, context.client.iterateOrderHistory({ market, ...times }), async (order) => {
         if (order.status === "replaced" || order.status !== (status ?? order.status)) return [];
-        return order.trigger
-          ? convertFiredOrder(context, order, order.trigger)
-          : [context.converter.convertOrder(order)];
+        if (!order.trigger) return [context.converter.convertOrder(order)];
+        // A filled firing can continue as a waiting trigger order.
+        const rows = await convertFiredOrder(context, order, order.trigger);
+        return rows.filter((row) => status === undefined || row.status !== "open");
       }),
     );
   }

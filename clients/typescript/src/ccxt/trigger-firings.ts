@@ -9,19 +9,26 @@ import type { Context } from "./connection.js";
 import type { EarlierFills, OrderFields } from "./converter.js";
 import type { OrderCache } from "./order-cache.js";
 
-/** No event links the two. The chain keeps the terms, and sets the trigger price one tick beyond the mark price. */
-function isRearmedAs(record: TriggerRecord, next: TriggerOrderInfo): boolean {
+/** As `kUnpaidDistanceDivisor` in src/exchange/trigger_firing.cpp. */
+const UNPAID_RETRY_DISTANCE_DIVISOR = 200;
+
+/**
+ * No event links the two. The chain keeps the terms, and usually sets the trigger price one tick beyond the mark price.
+ * After a split, a blocked firing or an unpaid retry, only the placement in the firing's block identifies `next`.
+ */
+async function isRearmedAs({ client }: Context, record: TriggerRecord, next: TriggerOrderInfo): Promise<boolean> {
   const { order, markPrice } = record;
-  const hasRemainder = record.status === "rejected" || (record.status === "fired" && record.cancelReason !== null);
-  const firesOnRise = (order.kind === "stop_loss") === (order.side === "buy");
   const terms = ["market", "side", "kind", "limitPrice", "maxSlippagePpm", "isReduceOnly"] as const;
-  return (
-    hasRemainder &&
-    order.isReduceOnly &&
-    terms.every((name) => order[name] === next[name]) &&
-    markPrice !== null &&
-    next.triggerPrice === markPrice + (firesOnRise ? 1 : -1)
-  );
+  if (record.status === "cancelled" || markPrice === null) return false;
+  if (!order.isReduceOnly || terms.some((name) => order[name] !== next[name])) return false;
+  const firesOnRise = (order.kind === "stop_loss") === (order.side === "buy");
+  const distance = (next.triggerPrice - markPrice) * (firesOnRise ? 1 : -1);
+  const hasRemainder = record.status === "rejected" || record.cancelReason !== null;
+  if (hasRemainder && distance === 1) return true;
+  const isUnpaidRetry = distance === 1 + Math.floor(markPrice / UNPAID_RETRY_DISTANCE_DIVISOR);
+  if (next.triggerPrice !== order.triggerPrice && !isUnpaidRetry) return false;
+  const events = (await client.fetchBlock(record.height))?.events ?? [];
+  return events.some((event) => event.type === "trigger_order_placed" && event.order.triggerId === next.triggerId);
 }
 
 /** Returns the cached firings before `trigger`, from the latest, or null if they are unknown. */
@@ -43,7 +50,8 @@ async function scanTriggerHistory(context: Context, account: Account, isComplete
       if (record.status === "fired") cache.firedTriggerIds.set(order.triggerId, true);
       const later = laterTriggers.get(order.clientOrderId);
       if (later && later.triggerId > order.triggerId) {
-        const isRearmed = cache.previousFirings.get(later.triggerId) !== null && isRearmedAs(record, later);
+        const isRearmed =
+          cache.previousFirings.get(later.triggerId) !== null && (await isRearmedAs(context, record, later));
         if (isRearmed && orderId !== null && record.filledQuantity > 0n && !cache.firingNotionals.has(orderId))
           cache.firingNotionals.set(orderId, (await client.fetchOrderStatusById(orderId))?.filledNotional ?? null);
         cache.previousFirings.set(later.triggerId, isRearmed ? record : null);
@@ -124,7 +132,7 @@ export async function convertFiredOrder(
     account?.triggerOrders.some((other) => other.triggerId === triggerId);
   const isComplete = () => {
     if (!listEarlierFirings(cache, trigger)) return false;
-    if (!trigger.isReduceOnly || order.status !== "cancelled") return true;
+    if (!trigger.isReduceOnly || (order.status !== "cancelled" && order.status !== "filled")) return true;
     const { last, hasLaterRow } = findLastTrigger();
     return hasLaterRow || cache.nextTriggers.has(last.triggerId) || isWaiting(last) === true;
   };

@@ -64,8 +64,9 @@ export class Sender {
     return { localTimeMs: Date.now(), blockTimeMs: Number(this.endpoints.verifier.head.timeMs) };
   }
 
-  /** Starts or continues the search for a target, unless there is one. */
+  /** Starts or continues the search for a target, unless there is one among `endpoints.urls`. */
   requireTarget(): void {
+    if (this.pool.target && !this.endpoints.urls.includes(this.pool.target.url)) this.pool.target = undefined;
     if (!this.pool.target) this.searchTimeMs ??= performance.now();
     this.continueSearch();
   }

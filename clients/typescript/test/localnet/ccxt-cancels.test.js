@@ -58,3 +58,37 @@ test("a cancel works while queries fail, for an unknown id and for one that has 
   context.mock.method(globalThis, "fetch", () => Promise.reject(new Error("queries are unavailable")));
   for (const id of ["7", "8"]) assertMembers(await exchange.cancelOrder(id, SYMBOL), { status: "canceled" });
 });
+
+test("a rejected duplicate id does not permit a cancel in its market", async (context) => {
+  const exchange = await openFundedExchange(context);
+  exchange.options.settings = { ...options.settings, failoverTimeoutMs: 30_000 };
+  await exchange.createTriggerOrder(SYMBOL, "market", "buy", 1, undefined, 1500, { clientOrderId: 7 });
+  await assert.rejects(exchange.createLimitBuyOrder(OTHER_SYMBOL, 1, 900, { clientOrderId: 7 }));
+  await assert.rejects(exchange.cancelOrder("7", OTHER_SYMBOL), ccxt.InvalidOrder);
+  assertMembers(await exchange.cancelOrder("7", SYMBOL), { status: "canceled" });
+});
+
+test("a cancel works after a change of the timeout with a trusted epoch id", async (context) => {
+  const { privateKey } = await openFundedExchange(context);
+  const page = await (await fetch(`${endpoints[0]}/v1/epochs`)).json();
+  const settings = { ...options.settings, trustedEpochId: page.history_id ?? page.epoch_id };
+  assert.ok(settings.trustedEpochId);
+  const exchange = openExchange(context, { privateKey, options: { ...options, settings } });
+  const { id } = await exchange.createLimitBuyOrder(SYMBOL, 1, 900);
+  exchange.timeout = 20_000;
+  assertMembers(await exchange.cancelOrder(id), { status: "canceled" });
+  exchange.options.settings = { ...settings, trustedEpochId: "invalid" };
+  await assert.rejects(exchange.fetchBalance(), /trustedEpochId must have 64/);
+});
+
+test("an endpoint that is removed from the options gets no further order", async (context) => {
+  let submissionCount = 0;
+  const countFrame = (frame) => ((submissionCount += frame.type.startsWith("submit")), true);
+  const url = await startProxy(context, (frame) => frame, countFrame);
+  const { privateKey } = await openFundedExchange(context);
+  const exchange = openExchange(context, { privateKey, options: { ...options, endpoints: [url] } });
+  await exchange.createLimitBuyOrder(SYMBOL, 1, 900);
+  [exchange.options.endpoints, submissionCount] = [endpoints, 0];
+  await exchange.createLimitBuyOrder(SYMBOL, 1, 900);
+  assert.equal(submissionCount, 0);
+});

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { checkResult, Key } from "../../dist/index.js";
-import { assertMembers, openExchange, openFundedExchange } from "./ccxt-support.js";
+import { assertMembers, openExchange, openFundedAccount, openFundedExchange } from "./ccxt-support.js";
 import { endpoints, openClient, readLocalnetFile } from "./support.js";
 
 async function publishPrice(context, market, price) {
@@ -48,6 +48,40 @@ test("a stop-loss that is armed again is one order with all its fills", async (c
 
   await trader.createTriggerOrder(symbol, "market", "buy", 2, undefined, 1100, { clientOrderId: 7 });
   assertMembers(await trader.fetchOrder("7"), { status: "open", amount: 2, filled: 0 });
+});
+
+test("a stop-loss that the chain splits is one order, and a reuse of its id and terms is another", async (context) => {
+  const symbol = "M4/USD:USD";
+  const [maker, { client, exchange }] = [await openFundedExchange(context), await openFundedAccount(context)];
+  const key = await Key.generateRandom();
+  checkResult(await client.executeActions({ type: "add_trade_key", tradeKey: key.publicKey }));
+  const walletAddress = Buffer.from(client.owner).toString("hex");
+  const bot = openExchange(context, { privateKey: JSON.parse(key.formatFile()).private_key, walletAddress });
+  const placeStop = (amount) =>
+    exchange.createOrder(symbol, "market", "sell", amount, undefined, { stopLossPrice: 998, clientOrderId: 7 });
+  await maker.createLimitSellOrder(symbol, 3, 1000);
+  await exchange.createMarketBuyOrder(symbol, 1);
+  await placeStop(2);
+  await bot.createMarketBuyOrder(symbol, 1);
+  await maker.createLimitBuyOrder(symbol, 5, 996);
+  await publishPrice(context, 4, 997);
+  const waitForClose = async () => {
+    while ((await exchange.fetchPositions()).length > 0) await exchange.sleep(50);
+  };
+  const listFills = async () =>
+    (await exchange.fetchClosedOrders(symbol)).filter(({ id }) => id === "7").map(({ filled }) => filled);
+  await waitForClose();
+  assertMembers(await exchange.fetchOrder("7"), { status: "closed", amount: 2, filled: 2 });
+  assert.deepEqual(await listFills(), [2]);
+
+  await publishPrice(context, 4, 1000);
+  await exchange.createMarketBuyOrder(symbol, 1);
+  await placeStop(1);
+  await publishPrice(context, 4, 997);
+  await waitForClose();
+  const restarted = openExchange(context, { privateKey: exchange.privateKey });
+  assertMembers(await restarted.fetchOrder("7"), { status: "closed", amount: 1, filled: 1 });
+  assert.deepEqual(await listFills(), [2, 1]);
 });
 
 test("a reduce-only order reports the quantity that rests", async (context) => {
