@@ -442,3 +442,6 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [old-proof-made-a-cancel-void](bugs/old-proof-made-a-cancel-void.md) | An old proof made a client drop the cancel of an open order |
 | [slow-link-repeated-the-snapshot](bugs/slow-link-repeated-the-snapshot.md) | A follower on a slow link discarded each snapshot that it had downloaded |
 | [typescript-latency-estimate](bugs/typescript-latency-estimate.md) | TypeScript's latency estimate never converged |
+| [batch-dropped-cancel-after-other-request](bugs/batch-dropped-cancel-after-other-request.md) | A failed batch request lost its cancels after a request outside the batch |
+| [blocked-liquidation-delays-all-marks](bugs/blocked-liquidation-delays-all-marks.md) | A liquidation behind cancelled orders delays all mark prices |
+| [split-stop-limit-drops-lots](bugs/split-stop-limit-drops-lots.md) | A resting split stop-limit drops a trade key's lots |

@@ -15,6 +15,6 @@ a double click still meets the next row's own button, as does a click that was a
 - A button is disabled until the table shows its request's effect. *Close* sends the side and size of its row, reduce-only, and no longer what a later query finds.
 
 The first attempt kept one move time for the table. `page_disables_cancel_while_bot_quotes` showed that a bot's quotes then disabled every button on a touch screen, where no pointer event
-precedes a tap. Each row now has its own time, and a touch holds the rows for 3 s, so a second tap reaches a row that was moving.
+precedes a tap. Each row now has its own time, and a touch holds the rows for 3 s, so a second tap reaches a row that was moving. `page_tap_cancels_the_next_order` then showed that a row in a position just vacated was enabled at once. It now counts from the time of that vacancy.
 
 `test_trading_page_clicks.py` has each case. The cost is those delays.

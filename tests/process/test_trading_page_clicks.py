@@ -3,6 +3,7 @@
 import pytest
 from selenium.webdriver import ActionChains, Keys
 
+import furrow
 from browser_support import read_texts, wait_for_element
 from localnet import wait_until
 from trading_page_support import (
@@ -98,6 +99,17 @@ def test_moved_button_is_disabled_and_stays_with_its_order(browser, shared_local
     ActionChains(browser).send_keys(Keys.ENTER).perform()
     wait_for_element(browser, "#last-activity .healthy")
     assert list_bid_prices(key_file_client) == [992]
+
+
+def test_button_in_a_just_vacated_position_is_disabled(browser, shared_localnet, key_file, key_file_client):
+    place_bids(key_file_client, "991")
+    open_orders_tab(browser, shared_localnet, key_file, 1)
+    browser.execute_script("const timeMs = performance.now() + 5000; performance.now = () => timeMs;")
+    key_file_client.execute_actions(furrow.CancelAll())
+    wait_until(lambda: not read_texts(browser, "[data-action=cancel]"), "the row is gone")
+    place_bids(key_file_client, "992")
+    wait_for_element(browser, "[data-action=cancel]")
+    assert browser.execute_script("return document.querySelector('[data-action=cancel]').disabled")
 
 
 def test_button_of_an_unmoved_row_stays_enabled(browser, shared_localnet, key_file, key_file_client):

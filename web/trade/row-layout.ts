@@ -14,6 +14,8 @@ export class RowLayout {
   private offsetPx: number | undefined;
   /** By key. */
   private moveTimesMs = new Map<string, number>();
+  /** When a row last left each position, by index. */
+  private vacancyTimesMs: number[] = [];
   private holdEndTimeMs = -Infinity;
   private isPressed = false;
 
@@ -34,6 +36,7 @@ export class RowLayout {
   clearRows(): void {
     [this.rows, this.offsetPx] = [new Map<string, Cells>(), undefined];
     this.moveTimesMs.clear();
+    this.vacancyTimesMs = [];
   }
 
   /** Returns the rows to show, by key. During a hold, removed rows remain and new ones are appended. */
@@ -47,8 +50,10 @@ export class RowLayout {
       const isAppended = index >= previousKeys.length && !this.rows.has(key);
       const hasMoved =
         (!isAppended && key !== previousKeys[index]) || (previousKeys.length > 0 && offsetPx !== this.offsetPx);
-      return hasMoved ? performance.now() : (this.moveTimesMs.get(key) ?? -Infinity);
+      if (hasMoved) return performance.now();
+      return (isAppended ? this.vacancyTimesMs[index] : this.moveTimesMs.get(key)) ?? -Infinity;
     };
+    for (let index = rows.size; index < previousKeys.length; ++index) this.vacancyTimesMs[index] = performance.now();
     this.moveTimesMs = new Map([...rows.keys()].map((key, index) => [key, getMoveTime(key, index)]));
     [this.rows, this.offsetPx] = [rows, offsetPx];
     return rows;
