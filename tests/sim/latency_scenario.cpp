@@ -29,6 +29,10 @@ ClusterOptions make_cluster_options(const LatencyScenario& scenario) {
                          .costs = kFastMachineCosts,
                          .max_block_bytes = Genesis{}.max_block_bytes};
   options.costs.message_cost = 15us;
+  if (scenario.has_shared_machines) {
+    options.costs = kSharedMachineCosts;
+    options.validator.execution.check_job_bytes /= request_weight;
+  }
   options.liar_heartbeat_delay = std::chrono::milliseconds{scenario.round_trip_inflation_ms};
   options.links.bandwidth_bytes_per_s = scenario.uplink_mbit_per_s * 1'000'000 / 8;
   options.links.request_weight = request_weight;
@@ -63,6 +67,7 @@ class LatencyRun final : private HostObserver {
     start_cluster();
     if (simulator_.get_violation()) return {.violation = simulator_.get_violation()};
     submit_orders(scenario_.warmup_s * 1s, kWarmupLoadShare);
+    for (Host* host : slow_hosts_) host->set_slowdown(scenario_.slowdown_factor);
     submit_orders(kRampDuration);
 
     const std::vector<Host*> honest_hosts = cluster_.list_honest_hosts();
@@ -70,6 +75,7 @@ class LatencyRun final : private HostObserver {
     const std::int64_t initial_view_change_count = view_changes.get();
     const std::size_t initial_proposal_count = recorder_.get_proposal_count();
     received_message_count_ = 0;
+    broadcast_request_count_ = 0;
     const std::vector<Order> orders = submit_orders(scenario_.duration_s * 1s);
     LatencyReport report{
         .order_count = orders.size(),
@@ -77,7 +83,8 @@ class LatencyRun final : private HostObserver {
                              static_cast<double>(recorder_.get_proposal_count() - initial_proposal_count),
         .view_change_count = view_changes.get() - initial_view_change_count,
         .received_messages_per_s = static_cast<double>(received_message_count_) / scenario_.duration_s /
-                                   static_cast<double>(honest_hosts.size())};
+                                   static_cast<double>(honest_hosts.size()),
+        .broadcast_share = static_cast<double>(broadcast_request_count_) / static_cast<double>(orders.size())};
     wait_for_answers(orders);
     add_latencies(orders, report);
     report.violation = simulator_.get_violation();
@@ -95,6 +102,10 @@ class LatencyRun final : private HostObserver {
     if (!host.is_byzantine() && (find_message<MempoolInput, FromPeer<MempoolPeerMessage>>(envelope) != nullptr ||
                                  find_message<AuthenticatorInput, FromPeer<ConsensusPeerMessage>>(envelope) != nullptr))
       ++received_message_count_;
+    const auto* const prepared = find_message<ExecutionInput, PrepareBatch>(envelope);
+    if (prepared != nullptr && !host.is_byzantine() && prepared->batch->author == host.get_validator() &&
+        !is_inline_batch(prepared->batch) && own_batch_digests_.insert(prepared->batch.get_digest()).second)
+      for_each_request(*prepared->batch, [&](ByteView) { ++broadcast_request_count_; });
   }
 
   void start_cluster() {
@@ -113,11 +124,32 @@ class LatencyRun final : private HostObserver {
     for (const auto& host : cluster_.get_hosts()) {
       if (host->is_running() && (scenario_.loads_liars || !host->is_byzantine())) entry_hosts_.push_back(host.get());
     }
+    choose_slow_hosts();
+    double total_weight = 0;
+    for (std::size_t rank = 1; rank <= entry_hosts_.size(); ++rank)
+      cumulative_entry_weights_.push_back(total_weight += std::pow(rank, -scenario_.entry_skew));
+  }
+
+  void choose_slow_hosts() {
+    std::ranges::copy_if(cluster_.list_honest_hosts(), std::back_inserter(slow_hosts_), &Host::is_running);
+    Random{scenario_.seed}.shuffle_elements(slow_hosts_);
+    slow_hosts_.resize(std::min(slow_hosts_.size(), scenario_.slow_host_count));
+    if (scenario_.spares_slow_hosts)
+      std::erase_if(entry_hosts_, [&](const Host* host) { return std::ranges::count(slow_hosts_, host) > 0; });
+  }
+
+  Host& draw_entry_host() {
+    Random& random = simulator_.get_random();
+    if (scenario_.entry_skew == 0) return *random.draw_element(entry_hosts_);
+    constexpr std::uint64_t kResolution = 1'000'000;
+    const double weight =
+        cumulative_entry_weights_.back() * static_cast<double>(random.draw_below(kResolution)) / kResolution;
+    return *entry_hosts_[std::ranges::upper_bound(cumulative_entry_weights_, weight) -
+                         cumulative_entry_weights_.begin()];
   }
 
   // Runs the simulation, and returns the orders that honest hosts got.
   std::vector<Order> submit_orders(Duration duration, double load_share = 1) {
-    Random& random = simulator_.get_random();
     const double requests_per_ms = load_share * static_cast<double>(scenario_.orders_per_s) / 1000 /
                                    static_cast<double>(cluster_.get_options().links.request_weight);
     const double quiet_factor = (100 - kBurstPercent * scenario_.burst_factor) / (100 - kBurstPercent);
@@ -129,7 +161,7 @@ class LatencyRun final : private HostObserver {
       due_request_count_ += requests_per_ms * factor;
       while (due_request_count_ >= 1) {
         --due_request_count_;
-        Host& host = *random.draw_element(entry_hosts_);
+        Host& host = draw_entry_host();
         const RequestId request_id = cluster_.get_clients().submit_probe_order(host);
         if (!host.is_byzantine()) orders.push_back({request_id, host.get_index(), simulator_.get_time()});
       }
@@ -183,6 +215,10 @@ class LatencyRun final : private HostObserver {
   Operators operators_{cluster_};
   StageRecorder recorder_{simulator_, scenario_.validator_count};
   std::vector<Host*> entry_hosts_;
+  std::vector<double> cumulative_entry_weights_;
+  std::vector<Host*> slow_hosts_;
+  std::set<Hash> own_batch_digests_;
+  std::size_t broadcast_request_count_ = 0;
   double due_request_count_ = 0;
   std::size_t received_message_count_ = 0;
 };
@@ -197,10 +233,10 @@ std::string format_report(const LatencyReport& report) {
     stages += fmt::format(" {}={:.1f}", StageRecorder::kStageNames[stage], report.mean_stages_ms[stage]);
   return fmt::format(
       "p50={:.0f} p99={:.0f} max={:.0f} client_p50={:.0f} client_p99={:.0f} orders={} refused={} uncommitted={}{} "
-      "block_interval={:.1f} view_changes={} messages_per_s={:.0f}{}",
+      "block_interval={:.1f} view_changes={} messages_per_s={:.0f} broadcast_percent={:.0f}{}",
       report.at_validator.p50, report.at_validator.p99, report.at_validator.max, report.at_client.p50,
       report.at_client.p99, report.order_count, report.refused_count, report.uncommitted_count, stages,
-      report.block_interval_ms, report.view_change_count, report.received_messages_per_s,
+      report.block_interval_ms, report.view_change_count, report.received_messages_per_s, 100 * report.broadcast_share,
       report.violation ? "\nFAILED: " + *report.violation : "");
 }
 

@@ -19,6 +19,8 @@ struct LatencyScenario {
   std::size_t orders_per_s = 20'000;
   // A twentieth of the periods of 50 ms have this multiple of the mean rate.
   double burst_factor = 4;
+  // The kth entry validator gets a share of the orders that is proportional to k to the power of minus this.
+  double entry_skew = 0;
   // See LinkOptions::request_weight. By default, 1,000 requests a second stand for the load.
   std::optional<std::size_t> request_weight;
 
@@ -29,6 +31,13 @@ struct LatencyScenario {
   bool loads_liars = false;
   // Added to the round trips that honest validators measure to liars.
   std::uint32_t round_trip_inflation_ms = 0;
+
+  // Uses kSharedMachineCosts, with which the components compete for two cores.
+  bool has_shared_machines = false;
+  // From the end of the warm-up, this many random honest validators are slower by `slowdown_factor`.
+  std::size_t slow_host_count = 0;
+  int slowdown_factor = 4;
+  bool spares_slow_hosts = false;  // They get no orders.
 
   // A change commits before the warm-up, so that the measurement is in epoch 1.
   bool starts_after_change = false;
@@ -59,6 +68,8 @@ struct LatencyReport {
   std::int64_t view_change_count = 0;
   // The mean at an honest validator.
   double received_messages_per_s = 0;
+  // The requests in broadcast batches, as a share of the submitted ones.
+  double broadcast_share = 0;
   std::optional<std::string> violation;
 };
 
