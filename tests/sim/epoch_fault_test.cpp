@@ -164,8 +164,8 @@ TEST(EpochFaultTest, OrdersCommitSoonAfterAnOutageAtABoundaryOfRulesVersion5) {
   EXPECT_LE(resume_time_s, 30);
 }
 
-// Expected to fail: a known issue. Host 3 misses the outage, so it proposes at heights that the others have used for
-// the closing block's descendants. Host 2 has forgotten those votes.
+// Host 3 misses the outage, so it proposes at heights that the others have used for the closing block's descendants.
+// Host 2 has forgotten those votes.
 TEST(EpochFaultTest, AValidatorWithAnEmptyDiskVotesAtNoHeightInTwoEpochs) {
   for (const std::uint32_t genesis_format_version : {4, 5}) {
     SCOPED_TRACE(genesis_format_version);
@@ -198,7 +198,7 @@ TEST(EpochFaultTest, AValidatorWithAnEmptyDiskVotesAtNoHeightInTwoEpochs) {
     EXPECT_FALSE(new_votes.empty());
     const auto repeated_count =
         std::ranges::count_if(new_votes, [&](const auto& vote) { return old_votes.contains(vote.first); });
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(repeated_count, 0), "repeated_count");
+    EXPECT_EQ(repeated_count, 0);
   }
 }
 

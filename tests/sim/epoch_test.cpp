@@ -100,6 +100,45 @@ TEST_F(BoundaryRuleTest, RepeatsTheStartupQueryInTheNextEpoch) {
   EXPECT_EQ(get_subject().get_view().consensus.locked_height, forgotten_qc.data.height);
 }
 
+// The subject has restarted with an empty disk in epoch 1, at its first height, 25. One answer names term 1,000.
+class ExtendedAbstentionTest : public BoundaryRuleTest {
+ protected:
+  ExtendedAbstentionTest() {
+    erase_subject_disk();
+    recover_subject(old_proposals.front().certificates);
+    for (const Proposal& proposal : old_proposals) send_message(0, proposal);
+    end_epoch(closing_qc);
+    answer_queries({{0, Term{1'000}}, {1, Term{6}}});
+  }
+
+  void answer_queries(const std::map<std::size_t, Term>& max_opened_terms) {
+    for (const auto& [index, term] : max_opened_terms) {
+      const auto query = get_peer(index).wait_for_message<CertificateQuery>();
+      ASSERT_TRUE(query) << "peer " << index;
+      send_message(index, CertificateAnswer{query->nonce, opening, term});
+    }
+  }
+
+  const QuorumCertificate closing_qc = extend_chain({extend_chain({extend_chain({parent_qc}, valid_end)})});
+  const std::vector<Proposal> old_proposals = get_sent_proposals();
+  const Certificates opening = end_epoch(closing_qc);
+};
+
+TEST_F(ExtendedAbstentionTest, EndsWithTheAnswersOfHonestPeersToARepeatedQuery) {
+  EXPECT_FALSE(find_vote(propose_block(open_term({9}, opening.highest_qc))));
+  for (const std::size_t index : {1, 2}) std::ignore = get_peer(index).take_messages();
+  get_cluster().get_simulator().run_for(2s);
+  answer_queries({{1, Term{10}}, {2, Term{9}}});
+  EXPECT_FALSE(find_vote(propose_block(open_term({10}, opening.highest_qc))));
+  EXPECT_TRUE(find_vote(propose_block(open_term({11}, opening.highest_qc))));
+}
+
+TEST_F(ExtendedAbstentionTest, EndsAfterTheTermOfTheEpochsFirstQc) {
+  const QuorumCertificate first_qc = certify_block(propose_block(open_term({9}, opening.highest_qc)));
+  EXPECT_FALSE(find_vote(propose_block({first_qc})));
+  EXPECT_TRUE(find_vote(propose_block(open_term({10}, first_qc))));
+}
+
 TEST_F(BoundaryRuleTest, RefusesAnInvalidClosingBlock) {
   EpochEnd under_signed = valid_end;
   under_signed.signed_change.signatures.pop_back();

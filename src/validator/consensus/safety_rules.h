@@ -68,18 +68,26 @@ class SafetyRules {
   void finish_recovery();
   // A quorum - 1 of the answers have a max_opened_term of at most `term`, so no forgotten signature is in a later one.
   void shorten_abstention(Term term);
+  // Whether only the answers' max_opened_term forbids votes in this term or a later one. A faulty answer may have
+  // raised it, so the query must be repeated.
+  [[nodiscard]] bool is_abstention_extended() const {
+    return max_forgotten_term_ >= std::max(get_current_term(), record_.first_signing_term);
+  }
   // No certificate with this validator's signature opens a later term.
   [[nodiscard]] Term get_max_opened_term() const;
   [[nodiscard]] bool is_recovering() const { return is_recovering_; }
   // The same, unless the query is only being repeated in a later epoch.
   [[nodiscard]] bool is_starting() const { return is_recovering_ && (recovery_end_term_ == Term{} || !is_member()); }
   // Whether the terms in which the start-up rule abstains have passed.
-  [[nodiscard]] bool has_resumed_voting() const { return !is_recovering_ && get_current_term() >= recovery_end_term_; }
+  [[nodiscard]] bool has_resumed_voting() const {
+    return !is_recovering_ && get_current_term() >= recovery_end_term_ && get_current_term() > max_forgotten_term_;
+  }
   // Whether a skip certificate has opened the current term. A timeout then needs the suspicions of a quorum.
   [[nodiscard]] bool is_term_opened_by_skip() const { return has_skip_certificate(chain_, record_.certificates); }
   // Whether a timeout, the start-up rule or a skip certificate forbids votes and proposals in the current term.
   [[nodiscard]] bool is_abstaining() const {
-    return get_current_term() < record_.first_signing_term || is_term_opened_by_skip();
+    return get_current_term() < record_.first_signing_term || get_current_term() <= max_forgotten_term_ ||
+           is_term_opened_by_skip();
   }
   // The term to skip to, such that the next one is the last that earlier signatures make this validator abstain in.
   [[nodiscard]] std::optional<Term> find_skip_term() const;
@@ -118,6 +126,9 @@ class SafetyRules {
   [[nodiscard]] SkipRequest sign_skip_request(Term term) const;
 
  private:
+  [[nodiscard]] bool has_epoch_qc() const {
+    return record_.certificates.highest_qc.data.height > chain_.get_epoch().root_height;
+  }
   [[nodiscard]] Proposal sign_block(BlockContent content, Height height, const VoteData& parent);
   [[nodiscard]] Result<void, VoteRefusal> check_successor(const Proposal& proposal) const;
 
@@ -131,8 +142,11 @@ class SafetyRules {
   bool is_recovering_ = true;
   // first_signing_term without the start-up rule: that of the loaded record, or the term after the latest timeout.
   Term min_signing_term_;
-  // No signature that this validator has forgotten is in this term or a later one.
+  // No signature of this epoch that this validator has forgotten is in this term or a later one.
   Term recovery_end_term_;
+  // No forgotten signature of an earlier epoch is in a later term. It is set only by a recovery in an epoch without a
+  // QC, whose terms can be below those. It is not stored, because a faulty answer can raise it without limit.
+  std::optional<Term> max_forgotten_term_;
   Height durable_reserved_height_;
   // The last proposal. After a start it is unknown, and counts as being at the last reserved height.
   Height proposed_height_;

@@ -16,7 +16,7 @@ void StartupQuery::handle_link_change(LinkChanged change) {
 }
 
 void StartupQuery::repeat_query(PeerIndex peer) const {
-  if (!is_complete() && !queries_.empty() && queries_.at(nonce_).awaited_peers.contains(peer))
+  if (!queries_.empty() && queries_.at(nonce_).awaited_peers.contains(peer))
     context_.outbox.send_to_peer(peer, CertificateQuery{nonce_});
 }
 
@@ -34,7 +34,7 @@ bool StartupQuery::handle_answer(PeerIndex peer, const CertificateAnswer& answer
 }
 
 void StartupQuery::advance(NextDeadline& deadline) {
-  if (is_complete() || !links_.has_quorum()) return;
+  if (!links_.has_quorum()) return;
   Duration retry_delay = has_new_link_ ? kRetryDelayWithNewLink : kRetryDelay;
   // Until the honest peers have connected, the faulty ones determine the round trip to a quorum.
   if (!has_new_link_ || queries_.size() == kMaxQueryCount) retry_delay += 3 * links_.get_quorum_round_trip();

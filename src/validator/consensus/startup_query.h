@@ -21,7 +21,7 @@ class StartupQuery {
   void repeat_query(PeerIndex peer) const;
   // The caller adopts the answer's certificates. Returns whether the answer counts.
   bool handle_answer(PeerIndex peer, const CertificateAnswer& answer);
-  // Asks, or asks again with a fresh nonce if the earlier queries may never complete. Their answers still count.
+  // Asks, or asks again with a fresh nonce if more peers may answer now. The earlier queries' answers still count.
   void advance(NextDeadline& deadline);
   [[nodiscard]] bool is_complete() const { return max_opened_term_.has_value(); }
   // The lowest term that a quorum - 1 of one query's answers do not exceed. Requires is_complete().
