@@ -207,6 +207,7 @@ TEST_F(BulkCancelTest, DueScheduleCannotBeMovedAndCancelsNoLaterOrder) {
 }
 
 TEST_P(BulkCancelTest, BlockDetachesALimitedNumberAndLaterBlocksContinue) {
+  SKIP_UNLESS_RULES_VERSION(6);
   for (const auto kind : {TimeInForce::immediate_or_cancel, TimeInForce::fill_or_kill}) {
     start_with_dollars({10'000, 10'000, 10'000});
     place_orders(make_bids(0));
@@ -224,6 +225,7 @@ TEST_P(BulkCancelTest, BlockDetachesALimitedNumberAndLaterBlocksContinue) {
 }
 
 TEST_F(BulkCancelTest, CancelledOrdersOfOneMarketDoNotStopTheTakersOfAnother) {
+  SKIP_UNLESS_RULES_VERSION(6);
   start_with_dollars({10'000, 10'000, 10'000});
   place_orders(make_bids(0));
   place_orders(make_bids(kBidCount, 10, 1));

@@ -9,6 +9,9 @@
 
 namespace furrow::exchange {
 
+// The environment variable FURROW_TEST_RULES_VERSION, or kMaxRulesVersion.
+[[nodiscard]] std::uint32_t get_default_rules_version();
+
 struct TestBlock {
   Height height;
   UnixTimeMs time_ms = 0;
@@ -18,7 +21,7 @@ struct TestBlock {
   bool is_request_log_congested = false;
   UnixTimeMs session_lifetime_ms = 2'000;
   std::optional<UpdateExchange> update;  // For the next block. An invalid one is ignored.
-  std::uint32_t rules_version = kMaxRulesVersion;
+  std::uint32_t rules_version = get_default_rules_version();
   std::uint32_t detach_pool_count = BlockOptions{}.detach_pool_count;
 };
 

@@ -57,6 +57,7 @@ TEST_F(CollateralTest, FillsOfALiquidationAddUpToTheChangeOfCollateral) {
 }
 
 TEST_F(DefaultRulesTest, RequestWithAnOversizedDestinationIsSkipped) {
+  SKIP_UNLESS_RULES_VERSION(6);
   start_with_dollars({1'000});
   EXPECT_THAT(list_rejections(execute_request(0, {WithdrawTo{1, Bytes(128)}})),
               testing::ElementsAre(RejectReason::invalid_destination));

@@ -61,8 +61,10 @@ TEST_F(ConfigChangeTest, HaltedMarketOnlyCancels) {
   EXPECT_THAT(list_rejections(execute_request(0, {make_order(2, Side::buy, 95'000, 1'000),
                                                   ReplaceOrder{{1}, {99'000}, {1'000}}, CancelOrder{{1}}})),
               ElementsAre(RejectReason::market_halted, RejectReason::market_halted));
+  const Amount initial_margin = get_account(0).initial_margin;
   exceed_max_oracle_age();
   execute_blocks(20);
+  EXPECT_EQ(get_account(0).initial_margin == initial_margin, block_.rules_version == 5);
   update_market({.is_halted = false});
   set_oracle_price(kMarkPrice);
   execute_trade(1, 0);
@@ -181,6 +183,7 @@ TEST_F(ConfigChangeTest, InvalidUpdateNamesItsCause) {
 }
 
 TEST_F(ConfigChangeTest, HaltedMarketWithoutPricesNeedsTheStaleMarginButKeepsItsPositions) {
+  SKIP_UNLESS_RULES_VERSION(6);
   config_.max_stale_seconds = 10;
   start_with_dollars({20'000, 20'000});
   set_oracle_price(kMarkPrice);
@@ -192,6 +195,7 @@ TEST_F(ConfigChangeTest, HaltedMarketWithoutPricesNeedsTheStaleMarginButKeepsIts
 }
 
 TEST_F(ConfigChangeTest, ReportsWhileAMarketIsDelistedPutNoOracleIntoCooldown) {
+  SKIP_UNLESS_RULES_VERSION(6);
   start_with_dollars({20'000});
   const auto publish_prices = [&](const std::vector<std::uint32_t>& prices) {
     add_oracle_prices(prices);
@@ -215,6 +219,7 @@ TEST_F(ConfigChangeTest, ReportsWhileAMarketIsDelistedPutNoOracleIntoCooldown) {
 }
 
 TEST_F(ConfigChangeTest, OneKeyOfTheOraclesOrOfAThresholdBridgeAddsBoundedHistory) {
+  SKIP_UNLESS_RULES_VERSION(6);
   const PublicKey other_bridge_key = make_key(1ULL << 44U);
   const RequestBody prices{.signer = kOracleKeys[0],
                            .actions = {UpdateOraclePrices{0, std::vector<OraclePrice>(2'500)}}};
@@ -235,6 +240,7 @@ TEST_F(ConfigChangeTest, OneKeyOfTheOraclesOrOfAThresholdBridgeAddsBoundedHistor
 }
 
 TEST_F(ConfigChangeTest, FirstPriceNeedsCloseReportsOrThoseOfAllOracles) {
+  SKIP_UNLESS_RULES_VERSION(6);
   config_.is_initial_price_tradable = false;
   start_with_dollars({1});
   add_oracle_prices({110'000, 100'000});
@@ -248,6 +254,7 @@ TEST_F(ConfigChangeTest, FirstPriceNeedsCloseReportsOrThoseOfAllOracles) {
 }
 
 TEST_F(ConfigChangeTest, PriceThatOnlyRemovedOraclesSupportIsStaleAtOnce) {
+  SKIP_UNLESS_RULES_VERSION(6);
   start_with_dollars({1});
   add_oracle_prices({kMarkPrice, kMarkPrice});
   add_oracle_prices({kMarkPrice, kMarkPrice, kMarkPrice}, 1);

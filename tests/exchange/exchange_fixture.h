@@ -4,6 +4,10 @@
 
 #include "invariants.h"
 
+// Every test runs once for each rules version. This starts one of a rule that only `version` has.
+#define SKIP_UNLESS_RULES_VERSION(version) \
+  if (get_default_rules_version() != (version)) GTEST_SKIP() << "it needs rules version " << (version)
+
 namespace furrow::exchange {
 
 template <typename T>

@@ -53,7 +53,7 @@ TEST_F(LossBudgetTest, BudgetRefillsInADayOrFromAGainUpToTheLimit) {
   start_with_trade_key();
   trade_with_accomplice(Side::buy, kMarkPrice, kLots);
   trade_with_accomplice(Side::sell, 90'000, kLots);
-  for (const Amount expected_dollars : {0, 9'000, 9'000}) {
+  for (const Amount expected_dollars : {block_.rules_version == 5 ? 4'000 : 0, 9'000, 9'000}) {
     block_.time_ms += 12 * kHourMs;
     execute_block();
     EXPECT_EQ(get_budget_dollars(), expected_dollars);
@@ -159,6 +159,7 @@ TEST_F(LossBudgetTest, NoSeriesOfTradesPassesMoreThanTheLimitToAnAccomplice) {
 }
 
 TEST_F(LossBudgetTest, OwnersExitIsBudgetedOnceATradeKeyEnlargesItsEntry) {
+  SKIP_UNLESS_RULES_VERSION(6);
   for (const bool is_maker : {false, true}) {
     start_with_trade_key();
     const ExitOrder exit{TriggerKind::take_profit, {100'100}, {2}, Price{95'000}};
@@ -175,6 +176,7 @@ TEST_F(LossBudgetTest, OwnersExitIsBudgetedOnceATradeKeyEnlargesItsEntry) {
 }
 
 TEST_F(LossBudgetTest, OwnersStopLossIsExemptOnlyForTheOwnersLots) {
+  SKIP_UNLESS_RULES_VERSION(6);
   for (const std::optional<Quantity> quantity : {std::optional<Quantity>{}, {{9 * kLots}}, {{kLots}}}) {
     start_with_trade_key();
     execute_trade(0, 1);
@@ -187,6 +189,7 @@ TEST_F(LossBudgetTest, OwnersStopLossIsExemptOnlyForTheOwnersLots) {
 }
 
 TEST_F(LossBudgetTest, NoTradeOfATradeKeyPutsTheOwnersLotsUnderTheBudget) {
+  SKIP_UNLESS_RULES_VERSION(6);
   for (const bool is_exit : {false, true}) {
     for (const std::uint64_t sold_lots : {std::uint64_t{0}, kLots - 1}) {
       start_with_trade_key();
@@ -209,6 +212,7 @@ TEST_F(LossBudgetTest, NoTradeOfATradeKeyPutsTheOwnersLotsUnderTheBudget) {
 }
 
 TEST_F(LossBudgetTest, OwnersStopLossClosesATradeKeysLotsInTheSameBlockWithinTheBudget) {
+  SKIP_UNLESS_RULES_VERSION(6);
   for (const std::optional<Price> limit_price : {std::optional<Price>{}, {{99'000}}}) {
     start_with_trade_key();
     execute_trade(0, 1);
@@ -234,6 +238,7 @@ TEST_F(LossBudgetTest, OwnersStopLimitRestsWithATradeKeysLotsIfTheBudgetCoversBo
 
 // Expected to fail: a known issue. The budget does not cover all lots at the limit price, so only the exempt ones rest.
 TEST_F(LossBudgetTest, OwnersRestingStopLimitKeepsAnOrderForATradeKeysLots) {
+  SKIP_UNLESS_RULES_VERSION(6);
   start_with_trade_key();
   execute_trade(0, 1);
   execute_request(0, {PlaceTriggerOrder{{0}, Side::sell, TriggerKind::stop_loss, {99'900}, {2}, {}, Price{96'000}}});
@@ -247,6 +252,7 @@ TEST_F(LossBudgetTest, OwnersRestingStopLimitKeepsAnOrderForATradeKeysLots) {
 }
 
 TEST_F(LossBudgetTest, OwnerKeepsItsExemptLotsAfterSellingATradeKeysLots) {
+  SKIP_UNLESS_RULES_VERSION(6);
   for (const bool is_maker : {false, true}) {
     for (const std::uint64_t sold_lots : {kLots / 2, kLots, 3 * kLots / 2}) {
       start_with_trade_key();
@@ -268,6 +274,7 @@ TEST_F(LossBudgetTest, OwnerKeepsItsExemptLotsAfterSellingATradeKeysLots) {
 }
 
 TEST_F(LossBudgetTest, FillOfARestingStopLimitUsesTheExemptionOfOtherStopLosses) {
+  SKIP_UNLESS_RULES_VERSION(6);
   start_with_trade_key();
   execute_trade(0, 1);
   execute_request(0, {PlaceTriggerOrder{{0}, Side::sell, TriggerKind::stop_loss, {99'900}, {2}, {}, Price{99'000}},
@@ -280,6 +287,7 @@ TEST_F(LossBudgetTest, FillOfARestingStopLimitUsesTheExemptionOfOtherStopLosses)
 }
 
 TEST_F(LossBudgetTest, OwnersStopLossesShareTheirExemption) {
+  SKIP_UNLESS_RULES_VERSION(6);
   start_with_trade_key();
   execute_trade(0, 1);
   for (const std::uint64_t id : {2, 3, 4}) {
@@ -293,6 +301,7 @@ TEST_F(LossBudgetTest, OwnersStopLossesShareTheirExemption) {
 }
 
 TEST_F(LossBudgetTest, NoDayHasMoreLossesThanTheLimit) {
+  SKIP_UNLESS_RULES_VERSION(6);
   config_.markets[0].maker_fee_ppm = config_.markets[0].taker_fee_ppm = 0;
   start_with_trade_key();
   std::vector<Amount> equities{get_account(0).equity};  // Before each hour's trades.

@@ -153,10 +153,16 @@ std::vector<ReferenceModel::ModelOrder> ReferenceModel::list_crossing_orders(con
 
 std::optional<ReferenceModel::ModelOrder> ReferenceModel::find_first_order(const OrderInfo& taker) {
   for (const ModelOrder& order : list_crossing_orders(taker)) {
+    // No result of version 5 depends on is_detached, which it only maintains for the first blocks of version 6.
+    if (rules_version_ < 6) {
+      if (!is_skipped(order)) return order;
+      orders_[order.order_id].is_detached = true;
+      continue;
+    }
     if (order.is_detached) continue;
     std::int64_t& share = detach_shares_[taker.market.value];
     std::int64_t& budget = share > 0 ? share : detach_pool_count_;
-    if (!is_skipped(order) || (rules_version_ >= 6 && budget == 0)) return order;
+    if (!is_skipped(order) || budget == 0) return order;
     --budget;
     orders_[order.order_id].is_detached = true;
   }

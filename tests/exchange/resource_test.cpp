@@ -147,7 +147,8 @@ TEST_F(ResourceTest, DepositWithoutIdIsUnauthorizedByDefault) {
 TEST_F(ResourceTest, EmptiedAccountAddsNoHistoryOnceItsAllowanceIsSpent) {
   start_with_dollars({1'000});
   execute_request(0, {Withdraw{1'000 * kDollar}});
-  EXPECT_EQ(send_flood(0, 5'000), 256 + kOverdraftCount);  // Of the least capacity, which is 256.
+  // Of the least capacity, which is 256.
+  EXPECT_EQ(send_flood(0, 5'000), (block_.rules_version == 5 ? 251 : 256) + kOverdraftCount);
   block_.time_ms += 600'000;
   EXPECT_EQ(send_flood(0, 10), 0);
   EXPECT_EQ(send_flood(0, 10, Deposit{make_key(0), 1}), 0);

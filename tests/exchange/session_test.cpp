@@ -289,7 +289,32 @@ TEST_F(SessionTest, FullTableLeavesATradersCancelFinal) {
 }
 
 // The limits are a thousandth of their defaults. Each account withdraws its $1, and then opens all the sessions it can.
+TEST_F(SessionTest, EmptyAccountsThatFillTheTableLeaveATradersCancelFinal) {
+  SKIP_UNLESS_RULES_VERSION(5);
+  constexpr std::uint32_t kAccountCount = 1'600;
+  config_.limits.max_accounts /= 1'000;
+  config_.limits.max_sessions /= 1'000;
+  std::vector<Amount> deposits(1 + kAccountCount, 1);
+  deposits[0] = 10'000;
+  start_with_dollars(deposits);
+  for (std::uint32_t account = 1; account <= kAccountCount; ++account) {
+    add_request(account, {Withdraw{kDollar}});
+    for (std::uint64_t nonce = 0; nonce < 16; ++nonce) {
+      add_request(account, {CancelOrder{}, Sequence{1}});
+      block_.requests.back().nonce = nonce;
+    }
+  }
+  ASSERT_GE(select_events<SessionAdvanced>(execute_block()).size(), config_.limits.max_sessions);
+  for (const std::uint64_t nonce : {0, 1}) {
+    EXPECT_TRUE(execute_alone(make_request({2}, {CancelOrder{{1}}}, nonce)));
+    EXPECT_FALSE(execute_alone(make_request({1}, {make_bid(1)}, nonce)));
+  }
+  EXPECT_TRUE(check_request(make_request({1}, {}, 2)).is_session_table_full);
+}
+
+// The limits are a thousandth of their defaults. Each account withdraws its $1, and then opens all the sessions it can.
 TEST_F(SessionTest, EmptyAccountsLeaveAQuarterOfTheTableToFundedOnes) {
+  SKIP_UNLESS_RULES_VERSION(6);
   constexpr std::uint32_t kAccountCount = 1'600;
   config_.limits.max_accounts /= 1'000;
   config_.limits.max_sessions /= 1'000;

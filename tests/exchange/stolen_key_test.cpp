@@ -107,6 +107,7 @@ class StolenKeyTest : public DefaultRulesTest {
 };
 
 TEST_F(StolenKeyTest, NoOrderOrReplaceOrTriggerLosesMoreThanTheBudget) {
+  SKIP_UNLESS_RULES_VERSION(6);
   constexpr Amount kMaxOwnersLoss = 500 * kDollar;
   Amount max_excess = INT64_MIN;
   for (std::uint64_t seed = 1; seed <= get_seed_count(); ++seed) {

@@ -122,6 +122,7 @@ TEST_F(SubaccountTest, LiquidationLeavesTheParentUntouched) {
 }
 
 TEST_F(SubaccountTest, TransfersBackAndForthTakeOnlyTheirOwnActions) {
+  SKIP_UNLESS_RULES_VERSION(6);
   block_interval_ms_ = 0;
   for (int count = 0; count < 15; ++count) {
     execute_request(0, {Transfer{subaccount_key_, 5'000 * kDollar}});
@@ -134,6 +135,7 @@ TEST_F(SubaccountTest, TransfersBackAndForthTakeOnlyTheirOwnActions) {
 }
 
 TEST_F(SubaccountTest, LossLeavesTheAllowanceForAClose) {
+  SKIP_UNLESS_RULES_VERSION(6);
   execute_request(0, {Transfer{subaccount_key_, 50 * kDollar}});
   execute_request(1, {make_order(1, Side::sell, kMarkPrice, 4'000)});
   execute_as(parent_key_, subaccount_key_, {make_taker(Side::buy, kMarkPrice, 4'000)});
@@ -143,6 +145,7 @@ TEST_F(SubaccountTest, LossLeavesTheAllowanceForAClose) {
 }
 
 TEST_F(SubaccountTest, RemainderOfALiquidationCanBeReturned) {
+  SKIP_UNLESS_RULES_VERSION(6);
   for (const bool has_used_allowance : {false, true}) {
     start_with_dollars({10'000, 1'000'000});
     execute_request(0, {Transfer{subaccount_key_, 200 * kDollar}});

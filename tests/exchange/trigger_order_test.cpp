@@ -177,7 +177,7 @@ TEST_F(TriggerOrderTest, ExitsFollowTheFillsOfAReplacedEntryAndKeepWhatTheOtherE
   const std::vector<Event> events = move_price(105'000, 500);
   EXPECT_EQ(count_filled_lots(events), 500);
   EXPECT_THAT(list_cancel_reasons<OrderCancelled>(events), ElementsAre(CancelReason::exit_fired));
-  EXPECT_THAT(list_exit_lots(), ElementsAre(2'500, 2'500));
+  EXPECT_THAT(list_exit_lots(), testing::AllOf(SizeIs(block_.rules_version == 5 ? 1 : 2), testing::Each(2'500)));
   EXPECT_EQ(count_filled_lots(move_price(95'000)), 2'500);
   EXPECT_THAT(get_account(kTrader).positions, IsEmpty());
 }
@@ -220,6 +220,7 @@ TEST_F(TriggerOrderTest, CrashFiresAHundredThousandOrdersWithinEachBlocksBudgetA
 }
 
 TEST_F(TriggerOrderTest, RejectedScheduleRejectsOnlyATriggerOrderThatCanOpenAPosition) {
+  SKIP_UNLESS_RULES_VERSION(6);
   start_with_long_position();
   const PlaceTriggerOrder opening{{0}, Side::buy, stop_loss, {101'000}, {1}, Quantity{kLots}, {}, 0, false};
   EXPECT_THAT(list_rejections(execute_request(
@@ -230,6 +231,7 @@ TEST_F(TriggerOrderTest, RejectedScheduleRejectsOnlyATriggerOrderThatCanOpenAPos
 }
 
 TEST_F(TriggerOrderTest, ReplaceIsRejectedIfAnExitWouldFireAtItsFill) {
+  SKIP_UNLESS_RULES_VERSION(6);
   start_with_dollars({50'000, 10'000'000});
   PlaceBracketOrder bracket = make_bracket(96'000);
   bracket.exits[1].trigger_price = {98'000};
@@ -243,6 +245,7 @@ TEST_F(TriggerOrderTest, ReplaceIsRejectedIfAnExitWouldFireAtItsFill) {
 }
 
 TEST_F(TriggerOrderTest, StopLossWithoutLiquidityStaysArmedForWhatItDidNotClose) {
+  SKIP_UNLESS_RULES_VERSION(6);
   start_with_long_position();
   execute_request(kTrader, {make_close(1, stop_loss, 99'000)});
   EXPECT_THAT(select_events<TriggerOrderFired>(set_oracle_price(98'000)), SizeIs(1));
@@ -253,6 +256,7 @@ TEST_F(TriggerOrderTest, StopLossWithoutLiquidityStaysArmedForWhatItDidNotClose)
 }
 
 TEST_F(TriggerOrderTest, StopLossIsArmedAgainWithoutAllowanceButNotOnceItRests) {
+  SKIP_UNLESS_RULES_VERSION(6);
   config_.limits.max_actions_per_second = 10;
   start_with_long_position();
   PlaceTriggerOrder limit_order = make_close(2, stop_loss, 99'000);
@@ -270,6 +274,7 @@ TEST_F(TriggerOrderTest, StopLossIsArmedAgainWithoutAllowanceButNotOnceItRests) 
 }
 
 TEST_F(TriggerOrderTest, CancelAllRemovesOnlyTheStopLossesOfKeysThatItsRequestRevokes) {
+  SKIP_UNLESS_RULES_VERSION(6);
   start_with_long_position();
   const auto add_key_request = [&](std::uint64_t key_number, const Action& action) {
     block_.requests.push_back({.signer = make_key(key_number), .owner = make_key(kTrader), .actions = {action}});
@@ -289,6 +294,7 @@ TEST_F(TriggerOrderTest, CancelAllRemovesOnlyTheStopLossesOfKeysThatItsRequestRe
 }
 
 TEST_F(TriggerOrderTest, RevocationWithCancelAllRemovesATradeKeysStopLossFromVersion5) {
+  SKIP_UNLESS_RULES_VERSION(6);
   const auto execute_under_version_5 = [&] {
     block_.rules_version = 5;
     return execute_block();
@@ -307,6 +313,7 @@ TEST_F(TriggerOrderTest, RevocationWithCancelAllRemovesATradeKeysStopLossFromVer
 }
 
 TEST_F(TriggerOrderTest, StopLossOutlastsTheAllowanceAndTheOverdraft) {
+  SKIP_UNLESS_RULES_VERSION(6);
   config_.limits.max_actions_per_second = 10;
   start_with_long_position();
   execute_request(kTrader, {make_close(1, stop_loss, 99'000)});
@@ -323,6 +330,7 @@ TEST_F(TriggerOrderTest, StopLossOutlastsTheAllowanceAndTheOverdraft) {
 }
 
 TEST_F(TriggerOrderTest, FiringAndLiquidationWaitForALiveBidBehindSkippedOrders) {
+  SKIP_UNLESS_RULES_VERSION(6);
   constexpr std::uint32_t kAttacker = 2;
   config_.limits.max_bulk_cancels_per_second = 1'000;
   for (const bool is_liquidation : {false, true}) {
@@ -355,6 +363,7 @@ TEST_F(TriggerOrderTest, FiringAndLiquidationWaitForALiveBidBehindSkippedOrders)
 
 // Expected to fail: a known issue. The blocked liquidation in market 0 keeps the pass of all markets from ending.
 TEST_F(TriggerOrderTest, LiquidationBehindSkippedOrdersDelaysNoOtherMarketsMarkPrice) {
+  SKIP_UNLESS_RULES_VERSION(6);
   constexpr std::uint32_t kAttacker = 2;
   config_.limits.max_bulk_cancels_per_second = 1'000;
   start_with_dollars({10'100, 10'000'000, 50'000});
@@ -380,6 +389,7 @@ TEST_F(TriggerOrderTest, LiquidationBehindSkippedOrdersDelaysNoOtherMarketsMarkP
 }
 
 TEST_F(TriggerOrderTest, CancelAllOfOpeningTriggerOrdersNeedsNoAllowance) {
+  SKIP_UNLESS_RULES_VERSION(6);
   start_with_dollars({1'000});
   block_interval_ms_ = 0;
   add_request(kTrader, {PlaceTriggerOrder{{0}, Side::buy, stop_loss, {101'000}, {1}, Quantity{1}, {}, 0, false}});
@@ -390,6 +400,7 @@ TEST_F(TriggerOrderTest, CancelAllOfOpeningTriggerOrdersNeedsNoAllowance) {
 }
 
 TEST_F(TriggerOrderTest, LiquidationCancelsOnlyTheOrdersThatCouldOpenAPosition) {
+  SKIP_UNLESS_RULES_VERSION(6);
   start_with_long_position(10'100);
   execute_request(kTrader, {PlaceTriggerOrder{{0}, Side::buy, take_profit, {90'000}, {1}, Quantity{1}, {}, 0, false},
                             make_close(2, stop_loss, 90'000)});
