@@ -178,7 +178,12 @@ void expect_written_down_balances(const exchange::ExchangeReader& converted, con
   EXPECT_TRUE(total_charge == 0 || (fund_after_deficits < 0 && totals.insurance_fund < totals.account_count));
 }
 
-TEST(Version4ConversionTest, CancelledOrdersThatAwaitRemovalCannotFill) {
+// The parameter is the rules version of the first block after the conversion.
+class Version4ConversionTest : public testing::TestWithParam<RulesVersion> {};
+
+INSTANTIATE_TEST_SUITE_P(Versions, Version4ConversionTest, testing::Range(kLayoutRulesVersion, kRulesVersion + 1));
+
+TEST_P(Version4ConversionTest, CancelledOrdersThatAwaitRemovalCannotFill) {
   using namespace exchange;
   auto genesis = make_crash_genesis<v3::Genesis>();
   genesis.exchange.is_initial_price_tradable = true;
@@ -204,14 +209,13 @@ TEST(Version4ConversionTest, CancelledOrdersThatAwaitRemovalCannotFill) {
     orders[id] = PlaceOrder{{0}, Side::sell, {100'000}, {1'000}, {id}};
   commit_request(4, maker, orders);
   ASSERT_GT(commit_request(4, maker, {CancelAllInMarket{}}).resting_order_count, 50);
-  const ExchangeTotals totals =
-      commit_request(kLayoutRulesVersion, taker, {PlaceOrder{{0}, Side::buy, {100'000}, {1'000}}});
+  const ExchangeTotals totals = commit_request(GetParam(), taker, {PlaceOrder{{0}, Side::buy, {100'000}, {1'000}}});
   EXPECT_EQ(totals.last_order_id.value, orders.size() + 1);
   EXPECT_EQ(totals.last_trade_id.value, 0);
 }
 
-// A validator that has committed the history of one seed.
-class ConversionTest : public testing::TestWithParam<std::tuple<Versions, std::uint64_t>> {
+// A validator that has committed the history of one seed. The last parameter is the rules version of the later blocks.
+class ConversionTest : public testing::TestWithParam<std::tuple<Versions, std::uint64_t, RulesVersion>> {
  protected:
   ConversionTest() { history_.commit_blocks(validator_); }
 
@@ -236,7 +240,7 @@ class ConversionTest : public testing::TestWithParam<std::tuple<Versions, std::u
 
   [[nodiscard]] ExecutionHeader get_tip() const { return validator_.get_state()->get_header(); }
   FullBlock draw_current_block(const ExecutionHeader& parent) {
-    return set_version(history_.draw_block(parent), kLayoutRulesVersion);
+    return set_version(history_.draw_block(parent), current_version_);
   }
   [[nodiscard]] FullBlock make_child(RulesVersion version, const std::vector<Batch>& batches) const {
     BlockContent content{get_tip().height + 1, get_tip().time_ms + 1, 0, get_tip().height, get_tip().block_id};
@@ -246,6 +250,7 @@ class ConversionTest : public testing::TestWithParam<std::tuple<Versions, std::u
   }
 
   const Versions versions_ = std::get<Versions>(GetParam());
+  const RulesVersion current_version_ = std::get<RulesVersion>(GetParam());
   RandomHistory history_{std::get<std::uint64_t>(GetParam()), versions_.last};
   const Chain chain_ = versions_.get_chain_factory()(history_);
   const execution::StubVerifier verifier_;
@@ -255,11 +260,12 @@ class ConversionTest : public testing::TestWithParam<std::tuple<Versions, std::u
 INSTANTIATE_TEST_SUITE_P(Seeds, ConversionTest,
                          testing::Combine(testing::Values(Versions{1, 1}, Versions{1, 2}, Versions{2, 2},
                                                           Versions{2, 4}, Versions{3, 3}, Versions{3, 4}),
-                                          testing::Range<std::uint64_t>(0, 8)),
+                                          testing::Range<std::uint64_t>(0, 8),
+                                          testing::Range(kLayoutRulesVersion, kRulesVersion + 1)),
                          [](const auto& info) {
                            const Versions versions = std::get<0>(info.param);
-                           return fmt::format("Versions{}To{}Seed{}", versions.first, versions.last,
-                                              std::get<1>(info.param));
+                           return fmt::format("Versions{}To{}Then{}Seed{}", versions.first, versions.last,
+                                              std::get<2>(info.param), std::get<1>(info.param));
                          });
 
 TEST_P(ConversionTest, KeepsEveryAccountPositionAndOrder) {
@@ -342,11 +348,10 @@ TEST_P(ConversionTest, ForksBetweenAllVersionsLeaveNoTrace) {
   const auto draw_block = [&](const ExecutionHeader& parent, RulesVersion version) {
     return set_version(history_.draw_block(parent), std::max(version, versions_.last));
   };
-  validator_.execute_block(
-      draw_block(validator_.execute_block(draw_block(get_tip(), v2::kVersion)), kLayoutRulesVersion));
-  validator_.execute_block(draw_block(get_tip(), kLayoutRulesVersion));
+  validator_.execute_block(draw_block(validator_.execute_block(draw_block(get_tip(), v2::kVersion)), current_version_));
+  validator_.execute_block(draw_block(get_tip(), current_version_));
   std::vector<FullBlock> blocks{history_.draw_block(get_tip())};
-  for (const RulesVersion version : {2U, 3U, 4U, kLayoutRulesVersion})
+  for (const RulesVersion version : {2U, 3U, 4U, kLayoutRulesVersion, current_version_})
     blocks.push_back(draw_block(validator_.execute_block(blocks.back()), version));
   const ExecutionHeader header = validator_.execute_block(blocks.back());
   for (const FullBlock& block : blocks) commit_on_both(*peer, block);
@@ -363,7 +368,7 @@ TEST_P(ConversionTest, RequestOfALegacyBlockDoesNotExecuteAgain) {
   }
   std::erase_if(request_ids, [&](const RequestId& id) { return get_expiry_ms(id) == get_tip().time_ms; });
   const SharedState old_state = validator_.get_state();
-  validator_.commit_block(validator_.execute_block(make_child(kLayoutRulesVersion, block.batches)));
+  validator_.commit_block(validator_.execute_block(make_child(current_version_, block.batches)));
   for (const RequestId& id : request_ids) {
     EXPECT_THAT(list_executed_requests(validator_), testing::Not(testing::Contains(id)));
     EXPECT_EQ(old_state->find_request_height(id), block.block->height);
