@@ -1,7 +1,5 @@
 #include "client/proof_verifier.h"
 
-#include "crypto/ed25519.h"
-
 namespace furrow::client {
 
 namespace {
@@ -45,10 +43,11 @@ class IncrementalVerifier final : public crypto::Verifier {
 
 }  // namespace
 
-ProofVerifier::ProofVerifier(Chain chain, std::optional<TrustedEpoch> trusted_epoch)
+ProofVerifier::ProofVerifier(Chain chain, std::optional<TrustedEpoch> trusted_epoch,
+                             std::unique_ptr<crypto::Verifier> signature_verifier)
     : chain_{std::move(chain)},
       trusted_epoch_{std::move(trusted_epoch)},
-      signature_verifier_{crypto::make_ed25519_verifier()},
+      signature_verifier_{std::move(signature_verifier)},
       is_trusted_epoch_missing_{trusted_epoch_ && trusted_epoch_->id != chain_.get_id()} {}
 
 std::shared_ptr<const EpochHistory> ProofVerifier::get_epochs() const {

@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "client/endpoint.h"
+#include "crypto/ed25519.h"
 #include "protocol/epoch_history.h"
 #include "protocol/linked_headers.h"
 #include "protocol/proof.h"
@@ -24,7 +25,8 @@ class ProofVerifier {
   static constexpr std::size_t kMaxCachedHeights = 4096;
 
   // With `trusted_epoch`, no certificate is valid before adopt_trusted_epochs().
-  explicit ProofVerifier(Chain chain, std::optional<TrustedEpoch> trusted_epoch = std::nullopt);
+  explicit ProofVerifier(Chain chain, std::optional<TrustedEpoch> trusted_epoch = std::nullopt,
+                         std::unique_ptr<crypto::Verifier> signature_verifier = crypto::make_ed25519_verifier());
 
   // Of epoch 0.
   [[nodiscard]] const Chain& get_chain() const { return chain_; }

@@ -22,6 +22,21 @@ Reply make_reply(Frame frame) {
   return {{encode(ServerFrame{std::move(frame)})}};
 }
 
+// Adds the number of signatures that it checks to `check_count`.
+class CountingVerifier final : public crypto::Verifier {
+ public:
+  explicit CountingVerifier(std::size_t& check_count) : check_count_{check_count} {}
+
+  void verify_signatures(std::span<crypto::SignatureCheck> checks) const override {
+    check_count_ += checks.size();
+    verifier_->verify_signatures(checks);
+  }
+
+ private:
+  std::size_t& check_count_;
+  std::unique_ptr<crypto::Verifier> verifier_ = crypto::make_ed25519_verifier();
+};
+
 class ClientTest : public testing::Test {
  protected:
   // A block at `height` that holds the request's receipt, certified by validators 0 to 2.
@@ -197,6 +212,26 @@ TEST_F(ClientTest, RejectsACachedVoteWithInvalidSignatures) {
   signatures.clear();
   EXPECT_FALSE(verifier_.verify_finality(changed_proof));
   EXPECT_TRUE(verifier_.verify_finality(proof));
+}
+
+TEST_F(ClientTest, ChecksSignaturesAgainOnlyForTheEvictedLowestHeight) {
+  std::size_t check_count = 0;
+  ProofVerifier verifier{verifier_.get_chain(), std::nullopt, std::make_unique<CountingVerifier>(check_count)};
+  const auto count_checks = [&](std::uint64_t height) {
+    check_count = 0;
+    EXPECT_TRUE(verifier.verify_finality(make_commit({height}).finality)) << height;
+    return check_count;
+  };
+  // Height 1 is neither the first nor the last one to be inserted or used.
+  EXPECT_EQ(count_checks(2), 3);
+  EXPECT_EQ(count_checks(1), 3);
+  for (std::uint64_t height = 3; height <= ProofVerifier::kMaxCachedHeights; ++height)
+    ASSERT_EQ(count_checks(height), 3);
+  EXPECT_EQ(count_checks(1), 0);
+  EXPECT_EQ(count_checks(ProofVerifier::kMaxCachedHeights + 1), 3);
+  EXPECT_EQ(count_checks(2), 0);
+  EXPECT_EQ(count_checks(ProofVerifier::kMaxCachedHeights + 1), 0);
+  EXPECT_EQ(count_checks(1), 3);
 }
 
 TEST_F(ClientTest, EvictsTheLowestHeightFromAFullCache) {
