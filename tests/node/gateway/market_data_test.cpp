@@ -79,6 +79,24 @@ TEST_F(MarketDataTest, TickersStayCompleteUnderHeavyLoad) {
   }
 }
 
+// The bound is that the tickers are complete 3 s of block time after the load.
+TEST_F(MarketDataTest, TickersAreCompleteAfterABacklogOfLargeBlocks) {
+  constexpr std::uint64_t kBlockCount = 48;
+  std::vector<Event> events(80'000, make_placed(kTrader, 1));  // About 1 MiB.
+  events.push_back(make_fill(1));
+  for (std::uint64_t index = 0; index < kBlockCount; ++index) validator.commit_block({{{}, events}});
+  const std::string path = fmt::format("/v1/tickers?min_height={}", kBlockCount);
+  const TestResponse first_tickers = send_get(port, path);
+  EXPECT_EQ(first_tickers.get_field("/is_complete") == "true",
+            first_tickers.get_field("/tickers/0/trade_count_24h") == fmt::to_string(kBlockCount));
+
+  validator.advance_block_time(2'000);
+  validator.update_index();
+  const TestResponse tickers = send_get(port, path);
+  EXPECT_EQ(tickers.get_field("/is_complete"), "true");
+  EXPECT_EQ(tickers.get_field("/tickers/0/trade_count_24h"), fmt::to_string(kBlockCount));
+}
+
 TEST(CandleFrameTest, IntervalThatIsNotTextIsRefused) {
   const CandleStream stream{.interval = "\xc9"};
   for (const ClientFrame& frame : {ClientFrame{SubscribeFrame{stream}}, ClientFrame{UnsubscribeFrame{stream}}}) {
