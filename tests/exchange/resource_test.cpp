@@ -79,6 +79,21 @@ TEST_F(ResourceTest, RegisteringAnotherPersonsKeyAffectsNeitherQueriesNorItsOwne
   EXPECT_EQ(check_request({.signer = key, .owner = make_key(1), .actions = {CancelAll{}}}).account, AccountId{1});
 }
 
+// The gateway ranks cancels by `is_free`.
+TEST_F(ResourceTest, OnlyACancelOfTheSendersOwnOpenOrderIsFree) {
+  start_with_dollars({1'000, 1'000});
+  add_asks(0, 1, 1);
+  const OrderId order_id = select_events<OrderPlaced>(execute_block()).at(0).order_id;
+  const auto is_free = [&](std::uint32_t account, const Action& action) {
+    return check_request({.signer = make_key(account), .actions = {action}}).is_free;
+  };
+  for (const Action& cancel : std::vector<Action>{CancelOrder{{1}}, CancelOrderById{order_id}, CancelAll{}}) {
+    EXPECT_TRUE(is_free(0, cancel)) << cancel.index();
+    EXPECT_FALSE(is_free(1, cancel)) << cancel.index();
+  }
+  EXPECT_FALSE(is_free(0, CancelOrder{{2}}));
+}
+
 TEST_F(ResourceTest, RejectedFillOrKillOrdersUseOnlyTheirSendersAllowance) {
   start_with_dollars({1'000'000, 1'000'000, 5'000, 5'000});
   add_asks(0, 10, 1'000);

@@ -176,7 +176,7 @@ class FakeValidator::State final : public CommittedState, public exchange::Excha
         sequence != nullptr && sequence->number <= kSessionNumber) {
       return {.account = account, .is_superseded = true};
     }
-    if (std::holds_alternative<exchange::CancelAllInMarket>(request.actions.at(0))) {
+    if (is_free(*account, request)) {
       const bool is_exempt = pending_cost <= exchange::kMaxActionsPerRequest;
       return {is_exempt ? std::nullopt : std::optional{exchange::RejectReason::rate_limited}, account, 0, true};
     }
@@ -211,6 +211,20 @@ class FakeValidator::State final : public CommittedState, public exchange::Excha
   }
 
  private:
+  // Any number of CancelAllInMarket is free, and so is one other cancel of the account's open order.
+  [[nodiscard]] bool is_free(exchange::AccountId account, const exchange::RequestBody& request) const {
+    const exchange::Action& action = request.actions.at(0);
+    if (std::holds_alternative<exchange::CancelAllInMarket>(action)) return true;
+    if (request.actions.size() > 1) return false;
+    if (const auto* cancel = std::get_if<exchange::CancelOrder>(&action))
+      return find_client_order(account, cancel->client_order_id).has_value();
+    if (const auto* cancel = std::get_if<exchange::CancelOrderById>(&action)) {
+      const auto order = find_order(cancel->order_id);
+      return order && order->account == account;
+    }
+    return std::holds_alternative<exchange::CancelAll>(action);
+  }
+
   ExecutionHeader header_;
   std::map<RequestId, Height> request_heights_;
   std::map<PublicKey, exchange::AccountId> accounts_;

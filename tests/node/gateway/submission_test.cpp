@@ -301,6 +301,7 @@ TEST_F(SubmissionTest, CountsUndecidedRequestsAgainstTheAllowance) {
   submit_accepted_request();
 }
 
+// The trader's only open order has client_order_id 1.
 class PriorityTest : public GatewayTest {
  protected:
   RequestPriority submit_actions(std::vector<exchange::Action> actions,
@@ -319,11 +320,13 @@ TEST_F(PriorityTest, PrefersOnlyOraclePricesAndRequestsThatOnlyReduceRisk) {
   EXPECT_EQ(submit_actions({exchange::UpdateOraclePrices{}}), RequestPriority::normal);
 }
 
-// Of the fake state's cancels, only CancelAllInMarket removes an order.
 TEST_F(PriorityTest, RanksALargeClientsCancelLowerUnlessItMayRemoveAnOrder) {
   int request_count = 0;
   while (submit_actions({exchange::CancelOrder{{2}}}) == RequestPriority::cancel) ASSERT_LT(++request_count, 100);
   EXPECT_EQ(validator.get_last_priority(), RequestPriority::unmatched_cancel);
+  EXPECT_EQ(submit_actions({exchange::CancelOrder{{1}}}), RequestPriority::cancel);
+  // Another account's order.
+  EXPECT_EQ(submit_actions({exchange::CancelOrderById{{1}}}), RequestPriority::unmatched_cancel);
   EXPECT_EQ(submit_actions({exchange::CancelAllInMarket{}}), RequestPriority::cancel);
   submit_accepted_request();
   EXPECT_EQ(submit_actions({exchange::CancelOrder{{2}}}), RequestPriority::cancel);
@@ -360,10 +363,12 @@ TEST_F(PriorityTest, PassesANearlyFullDisk) {
   validator.deliver_message(AdmissionChanged{ErrorCode::disk_full});
   EXPECT_EQ(submit_refused_request(validator.make_request().bytes), ErrorCode::disk_full);
   using namespace exchange;
+  EXPECT_EQ(submit_actions({CancelAll{}}), RequestPriority::cancel);
+  EXPECT_EQ(submit_actions({CancelOrder{{1}}}), RequestPriority::cancel);
   for (const Action& action :
-       std::vector<Action>{CancelAll{}, CancelOrder{{2}}, CancelOrderById{{2}}, CancelTriggerOrder{{2}},
+       std::vector<Action>{CancelOrderById{{1}}, CancelOrder{{2}}, CancelOrderById{{2}}, CancelTriggerOrder{{2}},
                            ScheduleCancelAll{}, RevokeTradeKey{}, Sequence{9}}) {
-    EXPECT_NE(submit_actions({action}), RequestPriority::normal) << action.index();
+    EXPECT_EQ(submit_actions({action}), RequestPriority::unmatched_cancel) << action.index();
   }
 }
 
