@@ -152,8 +152,11 @@ void Client::update_routes(MonotonicTime now) {
   changed_routes_.merge(waiting_routes_);
   while (!changed_routes_.empty()) {
     const RouteId route_id = changed_routes_.extract(changed_routes_.begin()).value();
-    if (const Route* route = find_route(route_id); route != nullptr && route->is_declined()) {
+    if (Route* route = find_route(route_id); route != nullptr && route->is_declined()) {
       move_route(route_id, now, false);
+    } else if (route != nullptr && route->can_resume()) {
+      route->is_paused = false;
+      send_due_requests(route_id, now);
     } else if (route != nullptr && is_long(*route)) {
       deferred_routes_.insert(route_id);
     } else {
@@ -168,11 +171,12 @@ void Client::send_due_requests(RouteId route_id, MonotonicTime now) {
   std::vector<OpenRequest*> stopped_requests;
   // Of a long open-loop session, a request in flight is signed again only once its skip is reported.
   const bool keeps_sent_requests = is_long(*route) && !has_substitutes(route->requests.front());
-  if (keeps_sent_requests && route->awaited_count + route->accepted_count == route->requests.size()) {
+  auto first = route->requests.begin();
+  if (keeps_sent_requests) {
     route->has_backlog = false;
-    return;
+    first = route->find_first_unsent();
   }
-  for (OpenRequest& request : route->requests) {
+  for (OpenRequest& request : std::ranges::subrange{first, route->requests.end()}) {
     if (keeps_sent_requests && request.answer != Answer::unsent) continue;
     route->has_backlog = route->is_window_full();
     if (route->has_backlog) break;
@@ -202,7 +206,7 @@ void Client::move_route(RouteId route_id, MonotonicTime now, bool is_endpoint_lo
     if (route.unanswered_copy_count > 0) delay = kMaxRetryDelay;
     if (route.is_cancel_due()) delay = {};
   }
-  route.has_declined_request = route.is_draining = false;
+  route.has_declined_request = route.is_draining = route.is_paused = false;
   route.endpoint.reset();
   route.attempt_time = now + delay;
   if (delay == Duration{}) return start_attempt(route_id, now);

@@ -117,7 +117,7 @@ void Client::record_answer(OpenVersion target, EndpointIndex endpoint, Answer an
   }
   // A route that has left `endpoint` only resends the request.
   route.set_answer(request, answer == Answer::declined && route.endpoint != endpoint ? Answer::unsent : answer);
-  if (answer == Answer::declined || route.is_declined()) changed_routes_.insert(request.route_id);
+  if (answer == Answer::declined || route.is_declined() || route.can_resume()) changed_routes_.insert(request.route_id);
 }
 
 Result<void> Client::handle_frame(EndpointIndex endpoint, const AcceptedFrame& frame) {
@@ -219,8 +219,11 @@ void Client::handle_refusal(OpenRequest& request, EndpointIndex endpoint, const 
                              (pool_.has_usable_endpoint(now) || awaits_first_connection(request, now));
   const bool is_permanent = is_new_report && is_about_request(code) && code != ErrorCode::expiry_too_soon;
   if (is_confirmed && ((!can_fail_over && !request.may_execute()) || is_permanent) &&
-      !(request.is_abandoned && is_renewable(request)))
+      !(request.is_abandoned && is_renewable(request))) {
+    if (request.account != nullptr && !has_substitutes(request) && route.endpoint == endpoint)
+      route.is_paused |= std::ranges::any_of(request.body.actions, is_cancel_or_revocation);
     return abandon_refused_request(request, now);
+  }
   if (request.answer == Answer::awaited && request.endpoint == endpoint) {
     // The missing confirmations are collected without a delay.
     if (is_new_report && !is_confirmed) route.decline_count = 0;

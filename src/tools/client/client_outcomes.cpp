@@ -142,7 +142,7 @@ void Client::remove_from_route(OpenRequest& request) {
   Route& route = entry->second;
   route.remove_request(request);
   // The route may have waited only for the answer to this request.
-  if (route.is_declined()) changed_routes_.insert(request.route_id);
+  if (route.is_declined() || route.can_resume()) changed_routes_.insert(request.route_id);
   if (route.requests.empty()) routes_.erase(entry);
 }
 

@@ -57,6 +57,15 @@ void Route::set_answer(OpenRequest& request, Answer answer) {
   request.answer = answer;
 }
 
+Route::Requests::iterator Route::find_first_unsent() {
+  auto position = requests.end();
+  for (std::size_t unsent_count = requests.size() - awaited_count - accepted_count; unsent_count > 0;) {
+    const Answer answer = (--position)->answer;
+    if (answer != Answer::awaited && answer != Answer::accepted) --unsent_count;
+  }
+  return position;
+}
+
 void Route::remove_request(OpenRequest& request) {
   set_answer(request, Answer::unsent);
   if (&request == &requests.front()) unanswered_copy_count = 0;

@@ -64,12 +64,16 @@ struct OpenRequest : VersionedRequest, RouteHook, WatchHook {
 // between validators together. That is for goodput only: a request that overtakes another of its session causes a skip.
 //
 // After a refusal the route sends nothing until the validator has answered every request, so that one frame can hold
-// all resends. A *draining* route also waits until each accepted request has executed or been skipped.
+// all resends. A *draining* route also waits until each accepted request has executed or been skipped. A route whose
+// refused cancel is not resent *pauses* for the answers too, and then continues at the same validator: the requests in
+// flight wait for that cancel and are refused, and so would be each new one that waits for them.
 struct Route {
   // A session's further requests wait for answers. A whole backlog at once would expire in the queues, or be refused.
   static constexpr std::uint32_t kMaxAwaitedCount = 4'096;
 
-  boost::intrusive::list<OpenRequest, boost::intrusive::base_hook<RouteHook>> requests;
+  using Requests = boost::intrusive::list<OpenRequest, boost::intrusive::base_hook<RouteHook>>;
+
+  Requests requests;
   std::uint32_t key = 0;       // The route key of its first request.
   MonotonicTime attempt_time;  // When the oldest request was sent or, without an endpoint, when to send it.
   MonotonicTime commit_time;   // When `endpoint` last proved the commit of one of its requests.
@@ -83,14 +87,18 @@ struct Route {
   std::uint8_t timeout_count = 0;  // Consecutive, as are the counts before and after it.
   std::uint8_t decline_count = 0;
   bool has_declined_request = false;
-  bool has_backlog = false;        // The latest scan stopped at kMaxAwaitedCount.
-  bool is_draining = false;        // Implies `has_declined_request`.
+  bool has_backlog = false;  // The latest scan stopped at kMaxAwaitedCount.
+  bool is_draining = false;  // Implies `has_declined_request`.
+  bool is_paused = false;
   bool has_unsent_cancel = false;  // Since the start of the latest attempt, as is the next.
   bool has_refused_cancel = false;
 
   void set_answer(OpenRequest& request, Answer answer);
   void remove_request(OpenRequest& request);
-  [[nodiscard]] bool can_send() const { return endpoint && !has_declined_request; }
+  // The first request that is neither awaited nor accepted. It searches from the end.
+  [[nodiscard]] Requests::iterator find_first_unsent();
+  [[nodiscard]] bool can_send() const { return endpoint && !has_declined_request && !is_paused; }
+  [[nodiscard]] bool can_resume() const { return is_paused && awaited_count == 0; }
   [[nodiscard]] bool is_window_full() const {
     return awaited_count >= kMaxAwaitedCount && requests.front().account != nullptr;
   }

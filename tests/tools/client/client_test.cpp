@@ -382,7 +382,56 @@ TEST_F(ClientTest, OpenLoopSessionResendsOnlyOnceItsAcceptedRequestsAreDecided) 
   EXPECT_THAT(get_executed_actions(), ElementsAre(exchange::CancelAll{}));
 }
 
-// A known issue: the requests also wait for the report of their skip.
+// Without the pause, each new request would wait for one in flight that is about to be refused.
+TEST_F(ClientTest, OpenLoopSessionPausesAfterARefusedCancelUntilItsRequestsInFlightAreAnswered) {
+  options_.retry_policy = RetryPolicy::none;
+  options_.max_faulty_endpoints = 0;
+  options_.resend_timeout = options_.response_timeout = 1min;
+  add_claiming_server([](std::uint64_t number, const auto& ids) {
+    return number == 1 ? make_reply(RefusedFrame{{ids.front()}, ErrorCode::overloaded}) : Reply{};
+  });
+  ASSERT_TRUE(verifier_.verify_finality(make_commit({1'000}, read_unix_time_ms()).finality));
+  const crypto::Ed25519Signer signer = make_signer(9);
+  SessionSigner session{verifier_.get_chain(), signer};
+  Client client{verifier_, options_, {.on_outcome = [](const Submission&, const Outcome&) {}}};
+  ASSERT_TRUE(client.connect_endpoints());
+  const auto submit_cancel = [&](std::uint64_t id) {
+    client.submit_request(session.sign_submission({exchange::CancelOrder{{id}}}, 50s));
+  };
+  submit_cancel(1);
+  submit_cancel(2);
+  while (client.get_open_request_count() == 2 || servers_[0].get_received_requests().size() < 2)
+    client.get_io_context().run_for(20ms);
+  submit_cancel(3);
+  client.get_io_context().run_for(200ms);
+  EXPECT_EQ(servers_[0].get_received_requests().size(), 2);
+}
+
+TEST_F(ClientTest, OpenLoopSessionContinuesAtItsEndpointOnceTheSuccessorsOfARefusedCancelAreRefused) {
+  options_.retry_policy = RetryPolicy::none;
+  options_.max_faulty_endpoints = 0;
+  add_session_server([](const exchange::RequestBody& body) {
+    const auto [number, after] = *exchange::find_sequence(body);
+    return number == 1 || after == 1 ? std::optional{ErrorCode::overloaded} : std::nullopt;
+  });
+  ASSERT_TRUE(verifier_.verify_finality(make_commit({1'000}, read_unix_time_ms()).finality));
+  const crypto::Ed25519Signer signer = make_signer(9);
+  SessionSigner session{verifier_.get_chain(), signer};
+  std::vector<FinalStatus> statuses;
+  Client client{verifier_, options_, {.on_outcome = [&](const Submission&, const Outcome& outcome) {
+                  statuses.push_back(outcome.status);
+                }}};
+  ASSERT_TRUE(client.connect_endpoints());
+  for (std::uint64_t id = 1; id <= 3; ++id) {
+    while (id == 3 && statuses.empty()) client.get_io_context().run_one();
+    client.submit_request(session.sign_submission({exchange::CancelOrder{{id}}}, 50s));
+  }
+  while (client.get_open_request_count() > 0) client.get_io_context().run_one();
+  EXPECT_THAT(statuses, ElementsAre(FinalStatus::refused, FinalStatus::refused, FinalStatus::committed));
+  EXPECT_EQ(client.get_counters().resend_count, 0);
+}
+
+// A validator of release 0.5.0 accepts the requests that wait for a refused cancel.
 TEST_F(ClientTest, RefusedCancelMakesAnOpenLoopSessionResendItsRequestsInFlightOnce) {
   options_.retry_policy = RetryPolicy::none;
   options_.max_faulty_endpoints = 0;
