@@ -49,11 +49,18 @@ class Ingress final : public Component<IngressInput> {
     SubmitRequests submission{input.message.forwarding_id, make_claimed_entries(config_, input.message), input.peer};
     std::vector<gateway::Submission> parsed_requests;
     for (std::size_t index = 0; index < requests.size(); ++index) {
-      auto parsed = parse_request(std::move(requests[index]), submission.entries[index], limit, now);
+      SubmitRequests::Entry& entry = submission.entries[index];
+      if (!take_tokens(limit, entry, requests[index].size(), now.monotonic)) {
+        // The mempool also refuses the requests of its session that wait for it.
+        entry.request.bytes = std::move(requests[index]);
+        entry.refusal = ErrorCode::overloaded;
+        continue;
+      }
+      auto parsed = parse_request(std::move(requests[index]), now);
       if (parsed) {
         parsed_requests.push_back(*std::move(parsed));
       } else {
-        submission.entries[index].refusal = parsed.error();
+        entry.refusal = parsed.error();
       }
     }
     verify_requests(parsed_requests, submission.entries);
@@ -62,13 +69,16 @@ class Ingress final : public Component<IngressInput> {
   }
 
  private:
-  [[nodiscard]] Result<gateway::Submission, ErrorCode> parse_request(Bytes request, const SubmitRequests::Entry& entry,
-                                                                     TokenBucket& limit, Instant now) const {
+  [[nodiscard]] bool take_tokens(TokenBucket& limit, const SubmitRequests::Entry& entry, std::size_t size_bytes,
+                                 MonotonicTime now) const {
     double reserved_seconds = kReservedSeconds.at(static_cast<std::size_t>(entry.priority));
     if (entry.is_from_small_client) reserved_seconds = std::min(reserved_seconds, kSmallClientReservedSeconds);
-    if (limit.get_balance(now.monotonic) < static_cast<double>(request.size()) + reserved_seconds * bytes_per_s_)
-      return ErrorCode::overloaded;
-    limit.charge_tokens(request.size(), now.monotonic);
+    if (limit.get_balance(now) < static_cast<double>(size_bytes) + reserved_seconds * bytes_per_s_) return false;
+    limit.charge_tokens(size_bytes, now);
+    return true;
+  }
+
+  [[nodiscard]] Result<gateway::Submission, ErrorCode> parse_request(Bytes request, Instant now) const {
     auto parsed = gateway::parse_submission(context_.chain.get_id(), std::move(request));
     if (!parsed) return parsed.error().code;
     if (gateway::is_expiry_too_late_everywhere(context_.chain.get_genesis(), parsed->body.expiry_ms, now.unix_ms)) {

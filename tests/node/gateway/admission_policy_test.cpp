@@ -48,6 +48,26 @@ TEST_F(AdmissionPolicyTest, UndecidedOrdersAndFreeCancelsDoNotCountAgainstEachOt
   EXPECT_EQ(submit_actions(1, exchange::CancelAllInMarket{}), ErrorCode::rate_limited);
 }
 
+// Both requests are in one frame, so that no delay of the test lets the record of the refusal expire.
+TEST_F(AdmissionPolicyTest, RefusesTheRequestThatWaitsForARefusedOne) {
+  set_allowance(2);
+  const auto make_orders = [&](std::size_t count, exchange::Sequence sequence) {
+    std::vector<exchange::Action> actions{count, exchange::PlaceOrder{}};
+    actions.emplace_back(sequence);
+    return sign_request(validator.get_chain().get_id(), {trader_key, {}, 0, read_unix_time_ms() + 30'000, actions},
+                        get_test_signer(FakeValidator::kTraderIndex));
+  };
+  const EncodedRequest refused = make_orders(5, {20, 0});
+  const EncodedRequest successor = make_orders(1, {30, 20});
+  client.send_frame(SubmitFrame{{refused.bytes, successor.bytes}});
+  EXPECT_THAT(client.receive_frame<RefusedFrame>().request_ids, ElementsAre(refused.id));
+  const auto refusal = client.receive_frame<RefusedFrame>();
+  EXPECT_THAT(refusal.request_ids, ElementsAre(successor.id));
+  EXPECT_EQ(refusal.code, ErrorCode::rate_limited);
+  TestWebSocket other_client{port};
+  EXPECT_EQ(submit_request(other_client, successor), std::nullopt);
+}
+
 TEST_F(AdmissionPolicyTest, OnlyAClientWithFewUndecidedRequestsIsSmall) {
   TestWebSocket flooding_client{port};
   for (int count = 0; count < 12; ++count) {

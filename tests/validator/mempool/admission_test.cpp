@@ -78,6 +78,62 @@ TEST_F(AdmissionTest, AfterAPauseSubmissionsBrieflyWaitForTheLinks) {
   }
 }
 
+class SessionAdmissionTest : public AdmissionTest {
+ protected:
+  std::optional<ErrorCode> submit_cancel(exchange::Sequence sequence, std::size_t address_hash = 0,
+                                         std::uint64_t nonce = 0) {
+    const exchange::RequestBody body{.nonce = nonce, .actions = {exchange::CancelAll{}, sequence}};
+    const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000 + ++counter);
+    return submit_entry({.request = {id, encode(SignedRequest{body})},
+                         .priority = RequestPriority::cancel,
+                         .address_hash = address_hash});
+  }
+  void refuse_cancel(exchange::Sequence sequence) {
+    report_health(ChainHealth::stalled);
+    ASSERT_EQ(submit_cancel(sequence), ErrorCode::consensus_stalled);
+    report_health(ChainHealth::healthy);
+  }
+};
+
+TEST_F(SessionAdmissionTest, RefusesTheRequestsThatWaitForARefusedOneUntilItsResendIsAccepted) {
+  ASSERT_EQ(submit_cancel({10, 0}), std::nullopt);
+  refuse_cancel({20, 10});
+  EXPECT_EQ(submit_cancel({30, 20}), ErrorCode::consensus_stalled);
+  EXPECT_EQ(submit_cancel({40, 30}), ErrorCode::consensus_stalled);
+  EXPECT_EQ(submit_cancel({20, 10}), std::nullopt);
+  EXPECT_EQ(submit_cancel({40, 30}), ErrorCode::consensus_stalled);
+  EXPECT_EQ(submit_cancel({30, 20}), std::nullopt);
+  EXPECT_EQ(submit_cancel({40, 30}), std::nullopt);
+}
+
+TEST_F(SessionAdmissionTest, AcceptsARequestThatWaitsForNoRefusedOneAndThenThoseThatItUnblocks) {
+  refuse_cancel({20, 10});
+  EXPECT_EQ(submit_cancel({30, 10}), std::nullopt);
+  EXPECT_EQ(submit_cancel({40, 20}), std::nullopt);
+}
+
+TEST_F(SessionAdmissionTest, RefusalAffectsNoOtherSessionOrAddress) {
+  refuse_cancel({20, 0});
+  EXPECT_EQ(submit_cancel({30, 20}, 1), std::nullopt);
+  EXPECT_EQ(submit_cancel({30, 20}, 0, 1), std::nullopt);
+  EXPECT_EQ(submit_cancel({30, 20}), ErrorCode::consensus_stalled);
+}
+
+TEST_F(SessionAdmissionTest, InheritedRefusalsDoNotProlongTheRecord) {
+  refuse_cancel({20, 0});
+  driver.advance_time(SessionRefusals::kRecordLifetime / 2);
+  EXPECT_EQ(submit_cancel({30, 20}), ErrorCode::consensus_stalled);
+  driver.advance_time(SessionRefusals::kRecordLifetime / 2);
+  EXPECT_EQ(submit_cancel({40, 30}), std::nullopt);
+}
+
+TEST_F(SessionAdmissionTest, RefusesTheRequestsThatWaitForOneThatTheIngressRefused) {
+  const exchange::RequestBody body{.actions = {exchange::CancelAll{}, exchange::Sequence{20}}};
+  ASSERT_EQ(submit_entry({.request = {{}, encode(SignedRequest{body})}, .refusal = ErrorCode::overloaded}),
+            ErrorCode::overloaded);
+  EXPECT_EQ(submit_cancel({30, 20}), ErrorCode::overloaded);
+}
+
 class BroadcastAdmissionTest : public MempoolFixture {
  protected:
   BroadcastAdmissionTest() : MempoolFixture{7, kDefaultMinBlockIntervalMs, make_options()} {}

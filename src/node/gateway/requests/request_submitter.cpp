@@ -8,6 +8,11 @@ namespace {
 // A frame of empty requests must not produce a reply per byte.
 constexpr std::size_t kMaxMalformedRequestsPerFrame = 256;
 
+// A refused request's signature may be unchecked, so each connection is a source of SessionRefusals.
+std::size_t hash_connection(const Submission& submission) {
+  return std::hash<SharePointer>{}(submission.client->get_share());
+}
+
 }  // namespace
 
 bool RequestSubmitter::submit_requests(const SharedClient& client, SubmitFrame& frame, FrameProgress& progress,
@@ -83,6 +88,8 @@ std::optional<SubmitRequests::Entry> RequestSubmitter::admit_submission(Submissi
   };
   const auto refuse_request = [&](RefusedFrame refusal) {
     if (refusal.code == ErrorCode::unknown_account || refusal.code == ErrorCode::malformed) charge_invalid_input();
+    if (describe_error(refusal.code).retry_after_ms > 0)
+      session_refusals_.record_refusal(hash_connection(submission), submission.body, refusal.code, now.monotonic);
     tracker_.answer_unless_committed(submission.client, request_id, std::move(refusal), replies);
     return std::nullopt;
   };
@@ -95,7 +102,10 @@ std::optional<SubmitRequests::Entry> RequestSubmitter::admit_submission(Submissi
   }
   if (environment_.is_starting(now) && try_defer_submission(submission)) return std::nullopt;
   if (!environment_.is_open()) return refuse_request(make_refusal(ErrorCode::recovering));
-  if (tracker_.try_answer_resend(submission, now.unix_ms, replies)) return std::nullopt;
+  if (tracker_.try_answer_resend(submission, now.unix_ms, replies)) {
+    session_refusals_.record_acceptance(hash_connection(submission), submission.body);
+    return std::nullopt;
+  }
   // A wrong clock cannot judge the expiry.
   // A follower has no votes that show a smaller error, so it refuses only the requests that it would not forward.
   const CommitClock& clock = environment_.commit_clock;
@@ -104,6 +114,12 @@ std::optional<SubmitRequests::Entry> RequestSubmitter::admit_submission(Submissi
     return refuse_request(make_refusal(ErrorCode::clock_skew));
   }
   if (get_expiry_ms(request_id) >= now.unix_ms) {
+    if (const auto code =
+            session_refusals_.inherit_refusal(hash_connection(submission), submission.body, now.monotonic)) {
+      RefusedFrame refusal = make_refusal(*code, "the request that `after` names was refused with this code");
+      tracker_.answer_unless_committed(submission.client, request_id, std::move(refusal), replies);
+      return std::nullopt;
+    }
     RefusalOr<std::optional<SubmitRequests::Entry>> entry = admit_new_request(submission, now);
     return entry ? *std::move(entry) : refuse_request(entry.error());
   }
@@ -124,6 +140,7 @@ RefusalOr<std::optional<SubmitRequests::Entry>> RequestSubmitter::admit_new_requ
     verdict = policy_.admit_request(submission, now);
   if (!verdict) return verdict.error();
   if (std::optional<AdmissionPolicy::Admission>& admission = *verdict) {
+    session_refusals_.record_acceptance(hash_connection(submission), submission.body);
     tracker_.add_submission(submission, std::move(admission->charge));
     return std::optional{SubmitRequests::Entry{.request = std::move(submission.request),
                                                .priority = admission->priority,

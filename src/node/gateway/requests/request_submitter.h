@@ -2,6 +2,7 @@
 
 #include "common/deadline.h"
 #include "gateway/requests/request_tracker.h"
+#include "messages/session_refusals.h"
 
 namespace furrow::gateway {
 
@@ -74,6 +75,7 @@ class RequestSubmitter {
   LookupScheduler& lookups_;
   RequestMetrics& metrics_;
 
+  SessionRefusals session_refusals_{environment_.context.random_seed};
   DeferredQueues deferred_queues_;
   std::multimap<Height, DeferredQueues::iterator> deferred_heights_;  // Of each queue's first submission.
   std::map<std::uint64_t, UnansweredSubmission> unanswered_submissions_;

@@ -6,11 +6,12 @@
 #include "mempool/entry/admission_window.h"
 #include "mempool/entry/fair_reserve.h"
 #include "mempool/entry/signer_limiter.h"
+#include "messages/session_refusals.h"
 
 namespace furrow::mempool {
 
-// Decides whether this validator accepts a client's request, from the chain's health, the disk, its signer's debt and
-// the window. How far this validator's own execution lags does not matter.
+// Decides whether this validator accepts a client's request, from its session, the chain's health, the disk, its
+// signer's debt and the window. How far this validator's own execution lags does not matter.
 class Admission {
  public:
   // To a full window, each kind of FairReserve may add its size in this time, summed over all validators.
@@ -42,7 +43,7 @@ class Admission {
   // Whether answers should wait for the next health, which shows either a certificate or a reason to refuse.
   // On a draining validator, they wait for the commit of the accepted requests.
   [[nodiscard]] bool is_health_uncertain(MonotonicTime now) const;
-  // Returns the refusal, if any.
+  // Returns the refusal, if any. It keeps one that `entry` already has.
   [[nodiscard]] std::optional<ErrorCode> admit_request(const SubmitRequests::Entry& entry,
                                                        std::optional<PeerIndex> follower, MonotonicTime now);
   // Tells the gateway and the followers if the answer for a new order has changed.
@@ -51,6 +52,9 @@ class Admission {
  private:
   void report_to_followers(std::optional<ErrorCode> refusal);
   [[nodiscard]] AdmissionReport make_report(std::optional<ErrorCode> refusal) const;
+  // Decides without regard to the request's session.
+  [[nodiscard]] std::optional<ErrorCode> apply_limits(const SubmitRequests::Entry& entry,
+                                                      std::optional<PeerIndex> follower, MonotonicTime now);
   // The refusals that no reserve overrides.
   [[nodiscard]] std::optional<ErrorCode> find_refusal(const SubmitRequests::Entry& entry, MonotonicTime now) const;
   [[nodiscard]] bool is_within_peer_quotas(double share, MonotonicTime now) const;
@@ -65,6 +69,7 @@ class Admission {
   AdmissionWindow& window_;
   const BudgetReporter& reporter_;
   SignerLimiter signer_limiter_;
+  SessionRefusals session_refusals_{view_.context.random_seed};
   ChainHealth health_ = ChainHealth::no_quorum;
   DiskStatus disk_;
   MonotonicTime resume_end_time_ = MonotonicTime::min();

@@ -29,7 +29,7 @@ void EntryValidator::answer_submission(SubmitRequests& submission, MonotonicTime
   std::vector<std::optional<ErrorCode>> refusals;
   refusals.reserve(submission.entries.size());
   for (SubmitRequests::Entry& entry : submission.entries) {
-    refusals.push_back(entry.refusal ? entry.refusal : admission_.admit_request(entry, submission.follower, now));
+    refusals.push_back(admission_.admit_request(entry, submission.follower, now));
     if (!refusals.back()) add_request(std::move(entry.request), now);
   }
   Outbox& outbox = view_.context.outbox;

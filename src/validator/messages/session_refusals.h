@@ -1,0 +1,51 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "protocol/error_code.h"
+#include "protocol/request.h"
+
+namespace furrow {
+
+// The numbers that one stage of admission has just refused in each session. A request whose `after` is among them would
+// only be skipped, so that stage refuses it too, with the same code.
+//
+// A session's record belongs to the *source* that sent the requests, such as a connection. So nobody gets another
+// client's requests refused by forging or replaying those of its session.
+class SessionRefusals {
+ public:
+  // A record ends this long after its latest refusal for another cause. The client has then seen that refusal, and
+  // may have had the request executed through another node.
+  static constexpr Duration kRecordLifetime = std::chrono::seconds{1};
+  // Beyond this many records, a further session has none.
+  static constexpr std::size_t kCapacity = 200'000;
+
+  explicit SessionRefusals(std::uint64_t seed) : seed_{seed} {}
+
+  [[nodiscard]] bool is_empty() const { return records_.empty(); }
+
+  // Returns the refusal of the request for which `body` waits, and then counts `body` as refused.
+  [[nodiscard]] std::optional<ErrorCode> inherit_refusal(std::size_t source, const exchange::RequestBody& body,
+                                                         MonotonicTime now);
+  // `code` must not be `superseded`, because the successors of such a request can execute.
+  void record_refusal(std::size_t source, const exchange::RequestBody& body, ErrorCode code, MonotonicTime now);
+  // Once `body` has executed, so can every request that waits for its number or a lower one.
+  void record_acceptance(std::size_t source, const exchange::RequestBody& body);
+
+ private:
+  struct Record {
+    std::uint64_t first_number = 0;
+    std::uint64_t last_number = 0;
+    ErrorCode code{};
+    MonotonicTime end_time;
+  };
+
+  [[nodiscard]] std::size_t hash_session(std::size_t source, const exchange::RequestBody& body) const;
+  void remove_expired_records(MonotonicTime now);
+
+  std::uint64_t seed_;
+  boost::unordered_flat_map<std::size_t, Record> records_;
+  MonotonicTime next_cleanup_time_;
+};
+
+}  // namespace furrow
