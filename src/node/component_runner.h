@@ -1,9 +1,11 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 #include <thread>
 
 #include "common/clock.h"
+#include "common/follow_up_queue.h"
 #include "common/thread.h"
 #include "common/thread_watch.h"
 #include "messages/component.h"
@@ -15,7 +17,16 @@ namespace furrow::node {
 
 using Leases = std::vector<network::ReceiveLease>;
 
-// The inbox of one kind of component, and the instances that read it: each on its own thread, or one on an event loop.
+// When and by which thread a message is handled, if the component is idle. The last two need an available FollowUpQueue
+// on the sender's thread, and are otherwise like the first.
+enum class Delivery : std::uint8_t {
+  immediate,     // The component's thread is woken.
+  after_sender,  // It is woken after the sender's current work, unless a later message has done so.
+  on_sender,     // The sender's thread runs the component after its current work. The component must not block.
+};
+
+// The inbox of one kind of component, and the instances that read it: with one thread for each, or one on an event
+// loop. One thread at a time runs an instance. Only a component with a single instance may have deadlines.
 //
 // The inbox never blocks. Peers' messages are bounded by their leases, which are held until the messages are handled,
 // and the others by InboxLimit.
@@ -62,23 +73,34 @@ class ComponentRunner {
     condition_.notify_all();
   }
 
+  // Also waits for the senders that are running an instance.
   void join_threads() {
     request_stop();
+    const std::size_t started_count = threads_.size();
     threads_.clear();
+    std::unique_lock lock{mutex_};
+    condition_.wait(lock, [&] { return idle_instances_.size() >= started_count; });
   }
 
   // Thread-safe.
-  void push_message(Input message) {
+  void push_message(Input message, Delivery delivery = Delivery::immediate) {
+    const FollowUpQueue* const follow_ups =
+        delivery == Delivery::immediate || deadline_timer_ ? nullptr : FollowUpQueue::find_available_queue();
     std::unique_lock lock{mutex_};
     if (!limit_.admit_message(message)) return;
     const bool was_empty = messages_.empty();
     if (was_empty) oldest_push_time_ = read_monotonic_time();
     messages_.push_back(std::move(message));
     queue_length_.set(std::ssize(messages_));
-    lock.unlock();
-    if (!was_empty) return;
-    if (!deadline_timer_) return condition_.notify_one();
-    boost::asio::post(deadline_timer_->get_executor(), [this] { run_on_loop(); });
+    if (is_due_) return;
+    if (follow_ups != nullptr) {
+      // Each sender posts its own task, because another sender's current work may take long.
+      if (std::exchange(last_follow_ups_, follow_ups) == follow_ups) return;
+      lock.unlock();
+      if (delivery == Delivery::on_sender) return follow_ups->post_task([this] { run_on_sender(); });
+      return follow_ups->post_task([this] { wake_thread(std::unique_lock{mutex_}); });
+    }
+    wake_thread(std::move(lock));
   }
 
   // Thread-safe. Holds the leases until the queued messages have been handled, or releases them if there are none.
@@ -90,19 +112,58 @@ class ComponentRunner {
  private:
   [[nodiscard]] std::string get_label() const { return fmt::format("component=\"{}\"", name_); }
 
-  void run_component(Component<Input>& component) {
+  void wake_thread(std::unique_lock<std::mutex> lock) {
+    if (messages_.empty() || std::exchange(is_due_, true)) return;
+    if (!deadline_timer_ && idle_instances_.empty()) return;  // release_instance() sees is_due_.
+    lock.unlock();
+    if (!deadline_timer_) return condition_.notify_one();
+    boost::asio::post(deadline_timer_->get_executor(), [this] { run_on_loop(); });
+  }
+
+  void run_component(Component<Input>& first_instance) {
     configure_current_thread(name_, priority_);
-    component.start(read_clocks());
-    std::optional<MonotonicTime> deadline = component.advance(read_clocks());
+    first_instance.start(read_clocks());
+    release_instance(first_instance, first_instance.advance(read_clocks()));
     ThreadWatch watch{name_};
-    while (wait_for_work(deadline)) {
-      deadline = handle_messages(component, [&] {
-        const Instant now = read_clocks();
-        watch.record_progress(now.monotonic);
-        return now;
-      });
+    const auto read_time = [&] {
+      const Instant now = read_clocks();
+      watch.record_progress(now.monotonic);
+      return now;
+    };
+    std::deque<FollowUpQueue::Task> tasks;
+    std::optional<FollowUpQueue> follow_ups;
+    // A thread of a lower priority would delay the component that it runs.
+    if (priority_ == ThreadPriority::latency)
+      follow_ups.emplace([&](FollowUpQueue::Task task) { tasks.push_back(std::move(task)); });
+    while (Component<Input>* const instance = wait_for_work()) {
+      release_instance(*instance, handle_messages(*instance, read_time));
+      for (; !tasks.empty(); tasks.pop_front()) tasks.front()();
       watch.record_idle();
     }
+  }
+
+  void run_on_sender() {
+    std::unique_lock lock{mutex_};
+    if (messages_.empty() || is_due_ || is_stopping_) return;
+    if (idle_instances_.empty()) return wake_thread(std::move(lock));
+    Component<Input>& instance = take_instance();
+    lock.unlock();
+    release_instance(instance, handle_messages(instance, read_clocks));
+  }
+
+  // Requires the lock.
+  Component<Input>& take_instance() {
+    Component<Input>& instance = *idle_instances_.back();
+    idle_instances_.pop_back();
+    return instance;
+  }
+
+  void release_instance(Component<Input>& instance, std::optional<MonotonicTime> deadline) {
+    const std::lock_guard lock{mutex_};
+    idle_instances_.push_back(&instance);
+    deadline_ = deadline.value_or(MonotonicTime::max());
+    if (is_stopping_) return condition_.notify_all();
+    if (is_due_ || deadline_ < wait_end_time_) condition_.notify_one();
   }
 
   void run_on_loop() {
@@ -124,12 +185,19 @@ class ComponentRunner {
     return std::clamp<MonotonicTime>(deadline, now, now + std::chrono::hours{1}) - now;
   }
 
-  // Waits for messages or the deadline. Returns false after request_stop().
-  bool wait_for_work(std::optional<MonotonicTime> deadline) {
+  // Waits for an idle instance, and for messages or the deadline. Returns null after request_stop().
+  Component<Input>* wait_for_work() {
     std::unique_lock lock{mutex_};
-    if (const Duration wait_time = compute_wait_time(deadline.value_or(MonotonicTime::max())); wait_time > Duration{})
-      condition_.wait_for(lock, wait_time, [this] { return !messages_.empty() || is_stopping_; });
-    return !is_stopping_;
+    while (!is_stopping_) {
+      wait_end_time_ = idle_instances_.empty() ? MonotonicTime::max() : deadline_;
+      const Duration wait_time = compute_wait_time(wait_end_time_);
+      if (!idle_instances_.empty() && (is_due_ || wait_time == Duration{})) {
+        wait_end_time_ = MonotonicTime::min();
+        return &take_instance();
+      }
+      condition_.wait_for(lock, wait_time);
+    }
+    return nullptr;
   }
 
   // Handles the instance's share of the inbox, and returns its next deadline.
@@ -155,11 +223,14 @@ class ComponentRunner {
     if (share_end == messages_.end()) {
       messages.swap(messages_);
       leases.swap(leases_);
+      is_due_ = false;
     } else {
       std::move(messages_.begin(), share_end, std::back_inserter(messages));
       messages_.erase(messages_.begin(), share_end);
+      is_due_ = true;
       condition_.notify_one();
     }
+    last_follow_ups_ = nullptr;
     limit_.release_messages(messages_.size());
     queue_length_.set(std::ssize(messages_));
     lock.unlock();
@@ -177,6 +248,11 @@ class ComponentRunner {
   std::condition_variable condition_;
   std::atomic<bool> is_stopping_{false};
   std::vector<Input> messages_;
+  bool is_due_ = false;                             // The component's own threads or its loop must handle the messages.
+  const FollowUpQueue* last_follow_ups_ = nullptr;  // It holds a task for the messages.
+  std::vector<Component<Input>*> idle_instances_;
+  MonotonicTime deadline_ = MonotonicTime::max();
+  MonotonicTime wait_end_time_ = MonotonicTime::min();  // The deadline for which the component's thread sleeps.
   InboxLimit<Input> limit_;
   Leases leases_;
   MonotonicTime oldest_push_time_;

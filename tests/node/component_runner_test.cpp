@@ -145,6 +145,144 @@ TEST_F(ComponentRunnerTest, HoldsALeaseUntilItsMessageIsHandled) {
   EXPECT_FALSE(window.is_full());
 }
 
+// The test's thread is the sender.
+class DeliveryTest : public ComponentRunnerTest {
+ protected:
+  // Returns once an instance is idle, and the sender's queue is available.
+  void start_idle_runner(Callbacks callbacks = {}) {
+    const auto handle_message = callbacks.handle_message;
+    callbacks.handle_message = [=, this](int message) {
+      handle_message(message);
+      handler_thread_ = std::this_thread::get_id();
+      ++handled_count_;
+    };
+    start_runner(callbacks);
+    do {
+      wait_for_available_queue();
+      const int count = handled_count_;
+      runner_.push_message(0, Delivery::on_sender);
+      run_follow_ups();
+      wait_for_handled_count(count + 1);
+    } while (handler_thread_ != std::this_thread::get_id());
+    handled_count_ = 0;
+    // The new queue has its whole burst.
+    follow_ups_.emplace([this](FollowUpQueue::Task task) { tasks_.push_back(std::move(task)); });
+  }
+
+  static void wait_for_available_queue() {
+    while (FollowUpQueue::find_available_queue() == nullptr) std::this_thread::sleep_for(std::chrono::milliseconds{1});
+  }
+
+  void wait_for_handled_count(int count) const {
+    while (handled_count_ < count) std::this_thread::sleep_for(std::chrono::microseconds{100});
+  }
+
+  void run_follow_ups() {
+    for (const FollowUpQueue::Task& task : std::exchange(tasks_, {})) task();
+  }
+
+  void TearDown() override { runner_.join_threads(); }
+
+  std::vector<FollowUpQueue::Task> tasks_;
+  std::optional<FollowUpQueue> follow_ups_{[this](FollowUpQueue::Task task) { tasks_.push_back(std::move(task)); }};
+  std::atomic<std::thread::id> handler_thread_;
+  std::atomic<int> handled_count_{0};
+};
+
+TEST_F(DeliveryTest, SenderHandlesItsMessagesInOneRunAfterItsWork) {
+  start_idle_runner();
+  for (const int message : {1, 2, 3}) runner_.push_message(message, Delivery::on_sender);
+  EXPECT_EQ(handled_count_, 0);
+  EXPECT_EQ(tasks_.size(), 1U);
+  run_follow_ups();
+  EXPECT_EQ(handled_count_, 3);
+  EXPECT_EQ(handler_thread_.load(), std::this_thread::get_id());
+}
+
+TEST_F(DeliveryTest, DelayedWakeupRunsTheComponentOnItsOwnThread) {
+  start_idle_runner();
+  runner_.push_message(1, Delivery::after_sender);
+  EXPECT_EQ(tasks_.size(), 1U);
+  run_follow_ups();
+  wait_for_handled_count(1);
+  EXPECT_NE(handler_thread_.load(), std::this_thread::get_id());
+}
+
+TEST_F(DeliveryTest, ImmediateMessageDoesNotWaitForAnEarlierSender) {
+  start_idle_runner();
+  runner_.push_message(1, Delivery::on_sender);
+  runner_.push_message(2);
+  wait_for_handled_count(2);
+  run_follow_ups();
+  EXPECT_EQ(handled_count_, 2);
+}
+
+TEST_F(DeliveryTest, OwnThreadMeetsADeadlineThatASendersRunHasSet) {
+  std::optional<MonotonicTime> deadline;
+  std::latch has_expired{1};
+  start_idle_runner({.handle_message =
+                         [&](int message) {
+                           if (message == 1) deadline = read_monotonic_time() + std::chrono::milliseconds{5};
+                         },
+                     .advance =
+                         [&](Instant now) {
+                           if (deadline && now.monotonic >= *deadline) {
+                             deadline.reset();
+                             has_expired.count_down();
+                           }
+                           return deadline;
+                         }});
+  runner_.push_message(1, Delivery::on_sender);
+  run_follow_ups();
+  has_expired.wait();
+  runner_.join_threads();
+  EXPECT_EQ(handled_count_, 1);
+}
+
+TEST_F(DeliveryTest, BusySenderWakesTheComponentsThread) {
+  start_idle_runner();
+  // Preemption can keep the utilization low, so the sender's clock is read until the queue is unavailable.
+  const MonotonicTime end_time = read_monotonic_time() + std::chrono::seconds{5};
+  bool has_woken_thread = false;
+  for (int count = 1; !has_woken_thread && read_monotonic_time() < end_time; ++count) {
+    runner_.push_message(1, Delivery::on_sender);
+    has_woken_thread = tasks_.empty();
+    run_follow_ups();
+    wait_for_handled_count(count);
+  }
+  if (!has_woken_thread) GTEST_SKIP() << "the test's thread never got half of a core";
+  EXPECT_NE(handler_thread_.load(), std::this_thread::get_id());
+}
+
+TEST_F(ComponentRunnerTest, ConcurrentSendersKeepTheirOrderAndNeverShareAnInstance) {
+  constexpr int kSenderCount = 3;
+  constexpr int kMessageCount = 3'000;
+  std::array<int, kSenderCount> next_numbers{};
+  std::atomic<int> running_count{0};
+  std::latch remaining{std::ptrdiff_t{kSenderCount} * kMessageCount};
+  start_runner({.handle_message = [&](int message) {
+    EXPECT_EQ(++running_count, 1);
+    EXPECT_EQ(message / kSenderCount, next_numbers.at(message % kSenderCount)++);
+    --running_count;
+    remaining.count_down();
+  }});
+  const auto send_messages = [&](int sender) {
+    constexpr std::array kDeliveries{Delivery::on_sender, Delivery::on_sender, Delivery::after_sender,
+                                     Delivery::on_sender, Delivery::immediate};
+    for (int number = 0; number < kMessageCount; ++number) {
+      std::vector<FollowUpQueue::Task> tasks;
+      const FollowUpQueue follow_ups{[&](FollowUpQueue::Task task) { tasks.push_back(std::move(task)); }};
+      runner_.push_message(number * kSenderCount + sender, kDeliveries.at(number % kDeliveries.size()));
+      for (const FollowUpQueue::Task& task : tasks) task();
+    }
+  };
+  std::vector<std::jthread> senders;
+  senders.reserve(kSenderCount);
+  for (int sender = 0; sender < kSenderCount; ++sender) senders.emplace_back(send_messages, sender);
+  remaining.wait();
+  runner_.join_threads();
+}
+
 TEST_F(ComponentRunnerTest, HandlesNothingAfterAStopRequest) {
   std::vector<int> actual;
   std::latch has_stopped{1};

@@ -22,6 +22,13 @@ namespace furrow {
   return std::chrono::seconds{time.tv_sec} + std::chrono::floor<Duration>(std::chrono::nanoseconds{time.tv_nsec});
 }
 
+// The processor time that the calling thread has used.
+[[nodiscard]] inline Duration read_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds{time.tv_sec} + std::chrono::floor<Duration>(std::chrono::nanoseconds{time.tv_nsec});
+}
+
 [[nodiscard]] inline Instant read_clocks() {
   const MonotonicTime monotonic = read_monotonic_time();
   return {monotonic, read_unix_time_ms(), read_time_since_boot() - monotonic.time_since_epoch()};

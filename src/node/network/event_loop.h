@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "common/clock.h"
+#include "common/follow_up_queue.h"
 #include "common/thread.h"
 #include "common/thread_watch.h"
 
@@ -24,6 +25,7 @@ class EventLoop {
     thread_ = std::thread{[this, thread_name = std::move(thread_name)] {
       configure_current_thread(thread_name, ThreadPriority::latency);
       ThreadWatch watch{thread_name};
+      const FollowUpQueue follow_ups{[this](FollowUpQueue::Task task) { post_task(std::move(task)); }};
       asio::steady_timer timer{context_};
       record_progress(watch, timer);
       context_.run();

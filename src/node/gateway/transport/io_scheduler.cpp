@@ -1,18 +1,13 @@
 #include "gateway/transport/io_scheduler.h"
 
 #include <boost/asio/post.hpp>
-#include <ctime>
+
+#include "common/clock.h"
 
 namespace furrow::gateway {
 namespace {
 
 constexpr std::chrono::microseconds kTimeSlice{500};
-
-std::chrono::nanoseconds read_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds{time.tv_sec} + std::chrono::nanoseconds{time.tv_nsec};
-}
 
 }  // namespace
 
