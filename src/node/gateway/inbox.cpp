@@ -35,7 +35,7 @@ Inbox::Inbox(MetricRegistry& metrics)
 
 bool Inbox::push_message(GatewayInput message) {
   const std::lock_guard lock{mutex_};
-  const bool was_empty = messages_.empty();
+  const bool can_wait = is_routine(message) && is_polling_;
   if (const auto* const commit = std::get_if<StoreCommit>(&messages_.emplace_back(std::move(message)))) {
     if (++commit_count_ > kMaxCommitCount || result_bytes_ > kMaxResultBytes) {
       skip_commits();
@@ -44,11 +44,20 @@ bool Inbox::push_message(GatewayInput message) {
     }
   }
   message_count_.set(std::ssize(messages_));
-  return was_empty;
+  return !can_wait && !std::exchange(is_due_, true);
 }
 
-std::vector<GatewayInput> Inbox::take_messages() {
+bool Inbox::is_routine(const GatewayInput& message) {
+  const auto* const status = std::get_if<ConsensusStatus>(&message);
+  if (status == nullptr) return holds_any<BlockProposed, StateCommitted>(message);
+  const bool is_healthy = status->health == ChainHealth::healthy && status->is_voting;
+  return std::exchange(is_chain_healthy_, is_healthy) && is_healthy;
+}
+
+std::vector<GatewayInput> Inbox::take_messages(bool is_polling) {
   const std::lock_guard lock{mutex_};
+  is_due_ = false;
+  is_polling_ = is_polling;
   commit_count_ = 0;
   result_bytes_ = 0;
   message_count_.set(0);

@@ -20,11 +20,15 @@ class Inbox {
 
   explicit Inbox(MetricRegistry& metrics);
 
-  // Returns whether the inbox was empty.
+  // Returns whether the caller must make the I/O thread call take_messages().
   [[nodiscard]] bool push_message(GatewayInput message);
-  [[nodiscard]] std::vector<GatewayInput> take_messages();
+  // With `is_polling`, the caller calls again soon in any case. Until then, a message for which no client waits needs
+  // no call of its own.
+  [[nodiscard]] std::vector<GatewayInput> take_messages(bool is_polling = false);
 
  private:
+  // Whether `message` only reports the progress of a healthy chain.
+  bool is_routine(const GatewayInput& message);
   // The last message is a StoreCommit.
   void skip_commits();
 
@@ -32,6 +36,9 @@ class Inbox {
   Metric& skipped_commit_count_;
   std::mutex mutex_;
   std::vector<GatewayInput> messages_;
+  bool is_due_ = false;  // push_message() has returned true for one of the messages.
+  bool is_polling_ = false;
+  bool is_chain_healthy_ = false;  // By the last ConsensusStatus.
   std::size_t commit_count_ = 0;
   std::size_t result_bytes_ = 0;
 };

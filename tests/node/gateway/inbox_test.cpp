@@ -34,5 +34,26 @@ TEST_F(InboxTest, LimitsTheSizeOfTheQueuedResults) {
   EXPECT_EQ(validator.get_gauge("gateway_inbox_messages"), 2);
 }
 
+TEST(InboxWakeupTest, RoutineMessagesWakeOnlyAThreadThatIsNotPolling) {
+  const ConsensusStatus healthy{.is_recovering = false, .is_voting = true, .health = ChainHealth::healthy};
+  MetricRegistry metrics;
+  Inbox inbox{metrics};
+  EXPECT_TRUE(inbox.push_message(healthy));
+  EXPECT_EQ(inbox.take_messages(false).size(), 1U);
+  EXPECT_TRUE(inbox.push_message(healthy));
+  EXPECT_EQ(inbox.take_messages(true).size(), 1U);
+
+  EXPECT_FALSE(inbox.push_message(healthy));
+  EXPECT_FALSE(inbox.push_message(StateCommitted{}));
+  EXPECT_TRUE(inbox.push_message(RequestsAdmitted{}));
+  EXPECT_FALSE(inbox.push_message(RequestsAdmitted{}));
+  EXPECT_EQ(inbox.take_messages(true).size(), 4U);
+
+  for (const ConsensusStatus& change : {ConsensusStatus{}, healthy}) {
+    EXPECT_TRUE(inbox.push_message(change));
+    EXPECT_EQ(inbox.take_messages(true).size(), 1U);
+  }
+}
+
 }  // namespace
 }  // namespace furrow::gateway
