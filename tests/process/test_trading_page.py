@@ -81,6 +81,7 @@ def test_new_user_is_stopped_out_while_the_browser_is_closed_and_withdraws(local
         withdraw_collateral(browser, amount="9000", destination=MARKUP, format="text", ownerFile=key_file)
         wait_for_element(browser, "#withdrawal-outcome:has(.healthy)", f'Withdraw 9,000.00 to the text "{MARKUP}"')
         click_element(browser, "#withdrawal-form [data-close]")
+        wait_for_element(browser, "#last-activity:has(.healthy)", f'Withdraw 9,000.00 to the text "{MARKUP}"')
         ledger = [(row["Kind"], parse_amount(row["Amount"])) for row in read_table(browser, "Ledger")]
         assert {("deposit", 10_000), ("realized profit", Decimal("-25.5")), ("withdrawal 1", -9000)} < set(ledger)
         collateral = sum(amount for _, amount in ledger).quantize(Decimal("0.01"), "ROUND_DOWN")

@@ -3,11 +3,7 @@
 import contextlib
 import time
 
-from selenium.common.exceptions import (
-    ElementClickInterceptedException,
-    ElementNotInteractableException,
-    StaleElementReferenceException,
-)
+from selenium.common.exceptions import ElementClickInterceptedException, StaleElementReferenceException
 from selenium.webdriver.support.select import Select
 
 from browser_support import open_page, read_texts, wait_for_element
@@ -17,9 +13,7 @@ from localnet import wait_until
 def click_element(browser, selector):
     def try_click():
         # A redraw can move or replace the element between the driver's steps. It has then not been clicked.
-        with contextlib.suppress(
-            ElementClickInterceptedException, ElementNotInteractableException, StaleElementReferenceException
-        ):
+        with contextlib.suppress(ElementClickInterceptedException, StaleElementReferenceException):
             browser.find_element("css selector", selector).click()
             return True
 
