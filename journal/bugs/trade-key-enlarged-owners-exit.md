@@ -42,5 +42,4 @@ The search for profit had missed it because it removes the loss budget.
 
 The table takes 8 bytes for each slot, and each fill of an account with trigger orders visits those of its market once more.
 
-Only one order can rest under a client order id. If the budget covers the whole quantity at the limit price, the remainder of a split stop-limit rests as one budgeted order, so later losses of a trade key can still cancel it.
-Otherwise only the exempt lots rest, and the key's lots [keep no stop-loss](split-stop-limit-drops-lots.md).
+Only one order can rest under a client order id, which caused [a further bug](split-stop-limit-drops-lots.md).

@@ -8,6 +8,7 @@
 #include "exchange/deposit_ids.h"
 #include "exchange/detach_budget.h"
 #include "exchange/exempt_quantities.h"
+#include "exchange/fired_orders.h"
 #include "exchange/market_streams.h"
 #include "exchange/orders.h"
 #include "exchange/portfolios.h"
@@ -44,7 +45,8 @@ struct State {
         stored_config{store, config},
         leverage_limits{store, config.limits},
         system_allowances{store},
-        exempt_quantities{store, config.limits} {}
+        exempt_quantities{store, config.limits},
+        fired_orders{store, config.limits} {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
@@ -89,6 +91,7 @@ struct State {
   LeverageLimits leverage_limits;
   SystemAllowances system_allowances;
   ExemptQuantities exempt_quantities;
+  FiredOrders fired_orders;
 };
 
 // What the rules work on while a block executes.

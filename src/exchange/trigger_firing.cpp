@@ -1,6 +1,5 @@
 #include <deque>
 
-#include "exchange/loss_budget.h"
 #include "exchange/matching.h"
 #include "exchange/rules.h"
 #include "exchange/settlement.h"
@@ -41,15 +40,6 @@ void update_other_exit(BlockContext& block, AccountHandle account, const Trigger
 bool is_blocked_by_loss_budget(const Event& event) {
   const auto* remainder = std::get_if<RemainderCancelled>(&event);
   return remainder != nullptr && remainder->reason == CancelReason::trade_key_loss_limit;
-}
-
-// Returns whether the loss budget could pay for a fill of all of `action` at its price.
-bool has_loss_budget(const BlockContext& block, const Account& account, const PlaceOrder& action, Price mark_price) {
-  const Int128 loss =
-      Int128{action.quantity.value} * get_sign(action.side) * (std::int64_t{action.price.value} - mark_price.value);
-  return !has_loss_limit(account) ||
-         loss <= LossBudget{account, block.state.portfolios.compute_risk(account).equity, block.globals}
-                     .get_remaining_amount();
 }
 
 // Returns the trigger price of a retry, or nothing if `order` ends. At the same price it would fire in every block, and
@@ -95,20 +85,29 @@ std::optional<Price> charge_retry(BlockContext& block, AccountHandle account, co
   state.work_budget.begin_request(false);
   PlaceOrder action = make_fired_order(state, order, mark_price);
   const std::uint64_t total_lots = action.quantity.value;
-  // The exempt lots fire first. Only one order can rest under the client order id, and it is exempt or budgeted as a
-  // whole. So their remainder rests with the other lots if the budget covers both, and otherwise alone.
-  const bool is_split = exempt.lots != 0 && exempt.lots < total_lots;
-  const bool shares_remainder =
-      is_split && order.limit_price.value != 0 && has_loss_budget(block, *account.record, action, mark_price);
-  if (is_split) action.quantity = {exempt.lots};
-  if (shares_remainder) action.time_in_force = TimeInForce::immediate_or_cancel;
-  const bool is_budgeted = order.is_from_trade_key != 0 || (exempt.is_limited != 0 && exempt.lots == 0);
+  // The exempt lots fire first, and the others after them. Only one order can rest under the client order id, so a
+  // split one takes what it can, and all lots rest together once they cross nothing.
+  const auto find_own_crossing = [&] { return find_crossing(block, action.market, action.side, action.price); };
+  const bool has_limit_price = order.limit_price.value != 0;
+  const bool exceeds_exempt_lots = exempt.is_limited != 0 && exempt.lots < total_lots;
+  const bool is_split =
+      exceeds_exempt_lots && exempt.lots != 0 && (!has_limit_price || find_own_crossing() != Crossing::none);
+  if (is_split) {
+    action.quantity = {exempt.lots};
+    action.time_in_force = TimeInForce::immediate_or_cancel;
+  }
+  const bool is_budgeted = order.is_from_trade_key != 0 || (exceeds_exempt_lots && !is_split);
   const ActionContext context{account, kNoActionIndex, {}, is_budgeted ? &kAnyTradeKey : nullptr};
   const Rejection rejection = place_order(block, context, action);
   std::get<TriggerOrderFired>(block.events[event_index]).rejection = rejection;
   const OrderPlaced placed = rejection ? OrderPlaced{} : std::get<OrderPlaced>(block.events.back());
   const std::uint64_t open_lots = total_lots - placed.filled_quantity.value - placed.resting_quantity.value;
   if (order.is_exit != 0) update_other_exit(block, account, order, open_lots);
+  if (is_budgeted && order.is_reduce_only != 0 && placed.resting_quantity.value != 0 && block.globals.has_rules(6)) {
+    state.fired_orders.set_record(state.orders.find_by_client_id(kNewestLayer, account.id, order.client_order_id),
+                                  {placed.order_id, exempt.lots, order.max_slippage_ppm, order.trade_key_tag,
+                                   order.is_from_trade_key, order.is_take_profit});
+  }
   // A resting remainder has inherited the client order id.
   const bool needs_retry =
       block.globals.has_rules(6)
@@ -117,17 +116,14 @@ std::optional<Price> charge_retry(BlockContext& block, AccountHandle account, co
   if (!needs_retry) return true;
 
   exempt.lots -= std::min<std::uint64_t>(exempt.lots, placed.filled_quantity.value);
-  const bool is_blocked =
-      block.globals.has_rules(6) && find_crossing(block, action.market, action.side, action.price) == Crossing::blocked;
-  if (!is_blocked) {
-    if (shares_remainder || (is_split && exempt.lots == 0)) {
-      exempt.lots = 0;
-    } else {
-      const std::optional<Price> price =
-          order.is_reduce_only != 0 ? charge_retry(block, account, order, mark_price) : std::nullopt;
-      if (!price) return true;
-      order.trigger_price = *price;
-    }
+  const Crossing crossing = block.globals.has_rules(6) ? find_own_crossing() : Crossing::none;
+  const bool is_blocked = crossing == Crossing::blocked;
+  const bool continues_split = is_split && (exempt.lots == 0 || (has_limit_price && crossing == Crossing::none));
+  if (!is_blocked && !continues_split) {
+    const std::optional<Price> price =
+        order.is_reduce_only != 0 ? charge_retry(block, account, order, mark_price) : std::nullopt;
+    if (!price) return true;
+    order.trigger_price = *price;
   }
   if (order.lots != 0) order.lots = open_lots;
   order.has_open_entry = 0;
@@ -200,6 +196,35 @@ class TriggerStage {
 };
 
 }  // namespace
+
+void rearm_fired_order(BlockContext& block, const Order& order, const FiredOrder& record) {
+  State& state = block.state;
+  const AccountHandle account = state.accounts.mutate_account(order.account);
+  // One slot stays free for a trigger order that is firing, which may be placed again too.
+  if (state.trigger_orders.get_count() + 1 >= block.limits.max_orders ||
+      account->trigger_order_count >= kMaxTriggerOrdersPerAccount ||
+      state.trigger_orders.list_market_orders(account.id, order.get_market()).size() >= kMaxTriggerOrdersPerMarket) {
+    return;
+  }
+  TriggerOrder trigger{.client_order_id = order.client_order_id,
+                       .limit_price = order.price,
+                       .max_slippage_ppm = record.max_slippage_ppm,
+                       .account = account.id,
+                       .market_index = order.get_market().value,
+                       .is_sell = static_cast<std::uint8_t>(order.get_side() == Side::sell),
+                       .is_take_profit = record.is_take_profit,
+                       .is_reduce_only = 1,
+                       .is_from_trade_key = record.is_from_trade_key,
+                       .trade_key_tag = record.trade_key_tag};
+  trigger.lots = order.get_resting_quantity().value;
+  const std::optional<Price> price =
+      charge_retry(block, account, trigger, state.markets.get_market(kNewestLayer, order.get_market()).mark_price);
+  if (!price) return;
+  trigger.trigger_price = *price;
+  // No exempt lot is left, because those fill first.
+  const ExemptQuantity exempt{.is_limited = static_cast<std::uint8_t>(record.is_from_trade_key == 0)};
+  state.exempt_quantities.set_quantity(add_trigger_order(block, account, trigger), exempt);
+}
 
 void fire_trigger_orders(BlockContext& block) {
   if (block.state.trigger_orders.get_count() == 0) return;

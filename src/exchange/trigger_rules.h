@@ -51,6 +51,9 @@ void review_trigger_orders(BlockContext& block, AccountHandle account, MarketId 
 
 // trigger_firing.cpp
 
+// Follows the cancel of `order` for exceeding the loss budget, and places its lots as a trigger order again.
+void rearm_fired_order(BlockContext& block, const Order& order, const FiredOrder& record);
+
 // Fires the due trigger orders of the active markets while the block's budget lasts.
 void fire_trigger_orders(BlockContext& block);
 

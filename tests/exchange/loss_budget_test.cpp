@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "exchange_fixture.h"
 #include "seeded_random.h"
 
@@ -236,7 +234,6 @@ TEST_F(LossBudgetTest, OwnersStopLimitRestsWithATradeKeysLotsIfTheBudgetCoversBo
   EXPECT_EQ(count_filled_lots(execute_request(1, {make_taker(Side::buy, 99'000, 2 * kLots)})), 2 * kLots);
 }
 
-// Expected to fail: a known issue. The budget does not cover all lots at the limit price, so only the exempt ones rest.
 TEST_F(LossBudgetTest, OwnersRestingStopLimitKeepsAnOrderForATradeKeysLots) {
   SKIP_UNLESS_RULES_VERSION(6);
   start_with_trade_key();
@@ -248,7 +245,42 @@ TEST_F(LossBudgetTest, OwnersRestingStopLimitKeepsAnOrderForATradeKeysLots) {
   execute_block();
   const AccountInfo account = get_account(0);
   const bool is_closed_or_protected = account.positions.empty() || !account.trigger_orders.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_closed_or_protected), "is_closed_or_protected");
+  EXPECT_TRUE(is_closed_or_protected);
+}
+
+TEST_F(LossBudgetTest, RestingStopLimitFillsItsExemptLotsWithoutBudgetAndRearmsTheOthers) {
+  SKIP_UNLESS_RULES_VERSION(6);
+  for (const std::uint64_t crossed_lots : {std::uint64_t{0}, kLots / 4}) {
+    for (const std::uint32_t limit_price : {96'000U, 99'800U}) {
+      SCOPED_TRACE(fmt::format("crossed_lots={} limit_price={}", crossed_lots, limit_price));
+      start_with_trade_key();
+      execute_trade(0, 1);
+      execute_request(
+          0, {PlaceTriggerOrder{{0}, Side::sell, TriggerKind::stop_loss, {99'900}, {2}, {}, Price{limit_price}}});
+      trade_with_accomplice(Side::buy, kMarkPrice, 2 * kLots);
+      if (crossed_lots != 0) execute_request(1, {make_order(2, Side::buy, 99'800, crossed_lots)});
+      ASSERT_EQ(count_filled_lots(set_oracle_price(99'900)), crossed_lots);
+      EXPECT_EQ(chain_->create_reader()->find_client_order({0}, {2}).value().resting_quantity.value,
+                (3 * kLots) - crossed_lots);
+
+      execute_request(0, {SetTradeKeyLossLimit{0}});
+      const PlaceOrder fill_or_kill =
+          make_order(3, Side::buy, 99'800, kLots - crossed_lots + 1, TimeInForce::fill_or_kill);
+      EXPECT_THAT(list_rejections(execute_request(1, {fill_or_kill})),
+                  ElementsAre(RejectReason::fill_or_kill_unfilled));
+      EXPECT_EQ(count_filled_lots(execute_request(1, {make_taker(Side::buy, 99'800, kLots / 2)})), kLots / 2);
+      EXPECT_EQ(count_filled_lots(execute_request(1, {make_taker(Side::buy, 99'800, 3 * kLots)})),
+                (kLots / 2) - crossed_lots);
+      const TriggerOrderInfo trigger = get_account(0).trigger_orders.at(0);
+      EXPECT_EQ(std::tie(trigger.quantity, trigger.limit_price, trigger.trigger_price),
+                std::tuple(Quantity{2 * kLots}, Price{limit_price}, Price{99'899}));
+
+      execute_request(1, {make_order(4, Side::buy, 99'800, 2 * kLots)});
+      EXPECT_EQ(count_filled_lots(set_oracle_price(99'890)), 0);
+      execute_request(0, {SetTradeKeyLossLimit{100'000}});
+      EXPECT_EQ(count_filled_lots(set_oracle_price(99'880)), 2 * kLots);
+    }
+  }
 }
 
 TEST_F(LossBudgetTest, OwnerKeepsItsExemptLotsAfterSellingATradeKeysLots) {

@@ -9,6 +9,7 @@
 #include "focused_flow.h"
 #include "governed_flow.h"
 #include "invariants.h"
+#include "stop_limit_flow.h"
 
 namespace furrow::exchange {
 namespace {
@@ -309,6 +310,22 @@ TEST(ReferenceModelTest, AgreesOnBulkCancels) { expect_agreement(FlowFocus::bulk
 TEST(ReferenceModelTest, AgreesOnCloses) { expect_agreement(FlowFocus::closes); }
 TEST(ReferenceModelTest, AgreesOnHedges) { expect_agreement(FlowFocus::hedges); }
 TEST(ReferenceModelTest, AgreesOnDisputes) { expect_agreement(FlowFocus::disputes); }
+
+TEST(ReferenceModelTest, AgreesOnStopLimitsWithExemptLots) {
+  int rearmed_count = 0;
+  for (std::uint64_t seed = 1; seed <= get_seed_count() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    const std::vector<Event> events = DifferentialRun{seed, StopLimitFlow{seed}}.run_blocks();
+    for (std::size_t index = 1; index < events.size(); ++index) {
+      const auto* cancelled = std::get_if<OrderCancelled>(&events[index - 1]);
+      rearmed_count += cancelled != nullptr && cancelled->reason == CancelReason::trade_key_loss_limit &&
+                               std::holds_alternative<TriggerOrderPlaced>(events[index])
+                           ? 1
+                           : 0;
+    }
+  }
+  EXPECT_EQ(rearmed_count > 0, get_default_rules_version() >= 6);
+}
 
 TEST(ReferenceModelTest, AgreesOnAFillOrKillTrialThatCancelsReduceOnlyOrders) {
   constexpr std::uint64_t kSeed = 684;

@@ -242,28 +242,24 @@ bool ReferenceModel::fire_trigger(TriggerId trigger_id) {
   if (order.is_reduce_only)
     quantity.value = std::min(quantity.value, get_reducible_lots(order.account, order.market, order.side));
   const Price bound = offset_mark(order.market, get_sign(order.side) * (mark * order.max_slippage_ppm / 1'000'000));
+  const OrderInfo terms{.market = order.market, .side = order.side, .price = order.limit_price.value_or(bound)};
+  const bool exceeds_exempt_lots = order.exempt_lots && order.exempt_lots < quantity.value;
+  const bool is_split = exceeds_exempt_lots && order.exempt_lots > 0 && (!order.limit_price || find_first_order(terms));
+  const bool is_budgeted = order.is_from_trade_key || (exceeds_exempt_lots && !is_split);
   // It executes like a request of its own in an otherwise empty block.
   const PublicKey owner = accounts_[order.account.value].owner;
-  const RequestBody request{.signer = order.is_from_trade_key || order.exempt_lots == 0 ? PublicKey{} : owner,
-                            .owner = owner};
+  const RequestBody request{.signer = is_budgeted ? PublicKey{} : owner, .owner = owner};
   request_ = &request;
   request_work_ = get_max_request_work();
   const WorkPool taker_pool = std::exchange(matching_pool_, {request_work_, {}});
   action_index_ = 65'535;
   schedule_outcome_.reset();
-  const bool is_split = order.exempt_lots > 0 && order.exempt_lots < quantity.value;
-  const Price price = order.limit_price.value_or(bound);
-  const bool shares_remainder =
-      is_split && order.limit_price &&
-      (accounts_[order.account.value].loss_limit_ppm == 1'000'000 ||
-       Integer{quantity.value} * get_sign(order.side) * (price.value - mark) <= get_loss_budget(order.account));
   const Outcome outcome = apply_action(
       order.account,
-      PlaceOrder{
-          order.market, order.side, price,
-          is_split ? Quantity{static_cast<std::uint64_t>(*order.exempt_lots)} : quantity, order.client_order_id,
-          order.limit_price && !shares_remainder ? TimeInForce::good_till_cancel : TimeInForce::immediate_or_cancel,
-          order.is_reduce_only});
+      PlaceOrder{order.market, order.side, terms.price,
+                 is_split ? Quantity{static_cast<std::uint64_t>(*order.exempt_lots)} : quantity, order.client_order_id,
+                 order.limit_price && !is_split ? TimeInForce::good_till_cancel : TimeInForce::immediate_or_cancel,
+                 order.is_reduce_only});
   matching_pool_ = taker_pool;
   std::get<TriggerOrderFired>(events_[event_index]).rejection = outcome;
   const OrderPlaced placed = outcome ? OrderPlaced{} : std::get<OrderPlaced>(events_.back());
@@ -276,23 +272,39 @@ bool ReferenceModel::fire_trigger(TriggerId trigger_id) {
         return remainder != nullptr && remainder->reason == CancelReason::trade_key_loss_limit;
       });
   request_ = nullptr;
+  if (rules_version_ >= 6 && is_budgeted && order.is_reduce_only && placed.resting_quantity.value > 0)
+    orders_.at(placed.order_id).trigger = std::make_shared<const ModelTrigger>(order);
   if (rules_version_ >= 6 ? quantity.value == 0 || placed.resting_quantity.value > 0 : !exceeds_budget) return true;
   if (order.exempt_lots) order.exempt_lots = std::max<Integer>(*order.exempt_lots - placed.filled_quantity.value, 0);
-  const bool must_wait =
-      rules_version_ >= 6 && is_blocked({.market = order.market, .side = order.side, .price = price});
-  if (!must_wait && (shares_remainder || (is_split && order.exempt_lots == 0))) {
-    order.exempt_lots = 0;
-  } else if (!must_wait) {
-    order.trigger_price = offset_mark(order.market, 0);
-    const std::int64_t direction = get_overshoot(order, mark + 1);
-    if (!order.is_reduce_only || offset_mark(order.market, direction) == order.trigger_price) return true;
-    const bool is_paid = try_pay(order.account, 1, rules_version_ >= 6);
-    if (!is_paid && rules_version_ < 6) return true;
-    order.trigger_price = offset_mark(order.market, direction * (is_paid ? 1 : 1 + (mark / 200)));
-  }
+  const bool must_wait = rules_version_ >= 6 && is_blocked(terms);
+  const bool continues_split = is_split && (order.exempt_lots == 0 || (order.limit_price && !find_first_order(terms)));
+  if (!must_wait && !continues_split && !try_move_trigger_price(order)) return true;
   if (order.quantity) order.quantity = quantity;
   add_trigger(order, std::nullopt);
   return !must_wait;
+}
+
+bool ReferenceModel::try_move_trigger_price(ModelTrigger& order) {
+  const std::int64_t mark = get_mark(order.market);
+  order.trigger_price = offset_mark(order.market, 0);
+  const std::int64_t direction = get_overshoot(order, mark + 1);
+  if (!order.is_reduce_only || offset_mark(order.market, direction) == order.trigger_price) return false;
+  const bool is_paid = try_pay(order.account, 1, rules_version_ >= 6);
+  order.trigger_price = offset_mark(order.market, direction * (is_paid ? 1 : 1 + (mark / 200)));
+  return is_paid || rules_version_ >= 6;
+}
+
+void ReferenceModel::rearm_trigger(const ModelOrder& order) {
+  if (!order.trigger || triggers_.size() + 2 > config_.limits.max_orders ||
+      list_triggers(order.account).size() >= 1'024 || list_triggers(order.account, order.market).size() >= 32)
+    return;
+  ModelTrigger trigger = *order.trigger;
+  trigger.quantity = order.resting_quantity;
+  trigger.entry_client_order_id.reset();
+  trigger.bracket_number = 0;
+  trigger.has_enlarged_entry = false;
+  if (trigger.exempt_lots) trigger.exempt_lots = 0;
+  if (try_move_trigger_price(trigger)) add_trigger(trigger, std::nullopt);
 }
 
 void ReferenceModel::run_trigger_stage() {

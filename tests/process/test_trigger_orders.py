@@ -13,7 +13,7 @@ from tools.checker.market_data import summarize_market_data
 from tools.checker.proofs import Chain
 from tools.checker.replay import summarize_chain
 
-BRACKET_MARKET, COMMAND_MARKET, LIMIT_MARKET, TRADE_KEY_MARKET, STATUS_MARKET = range(5)
+BRACKET_MARKET, COMMAND_MARKET, LIMIT_MARKET, TRADE_KEY_MARKET, STATUS_MARKET, EXEMPT_MARKET = range(6)
 
 
 def publish_price(localnet, client, market, price):
@@ -125,6 +125,26 @@ def test_trade_keys_stop_loss_outlasts_an_empty_loss_budget_but_not_a_revocation
     assert len(client.fetch_account().trigger_orders) == 2
     client.execute_actions(furrow.RevokeTradeKey(trade_key.public_key), furrow.CancelAll())
     assert client.fetch_account().trigger_orders == []
+
+
+def test_resting_stop_limit_fills_the_owners_lots_and_keeps_a_stop_for_a_trade_keys(
+    shared_localnet, client, key, unused_keys
+):
+    market, trade_key, other = client.get_market(EXEMPT_MARKET), furrow.generate_key(), unused_keys.pop()
+    client.execute_actions(market.make_order("sell", "1000", "5"), market.make_order("buy", "985", "0.25"), key=other)
+    stop = market.make_trigger_order("stop_loss", "sell", "990", limit_price="970", client_order_id=7)
+    actions = market.make_order("buy", "1000", "1"), furrow.AddTradeKey(trade_key.public_key), stop
+    shared_localnet.wait_until_ready(client.execute_actions(*actions).raise_for_rejection().height)
+    client.execute_actions(market.make_order("buy", "1000", "4"), key=trade_key.as_trade_key(key.public_key))
+    client.execute_actions(furrow.SetTradeKeyLossLimit(0))
+    publish_price(shared_localnet, client, market, "990")
+    assert wait_until(lambda: client.fetch_order(7), "the order rests").resting_quantity == 47_500
+    client.execute_actions(market.make_order("buy", "980", "5"), key=other).raise_for_rejection()
+    account = client.fetch_account()
+    assert [position.size for position in account.positions] == [40_000]
+    assert [(order.trigger_price, order.quantity) for order in account.trigger_orders] == [(98_999, 40_000)]
+    assert client.fetch_order_status(7).status == "waiting"
+    assert [row.filled_quantity for row in client.iterate_order_history(market) if row.trigger] == [7_500, 2_500]
 
 
 def test_commands_place_show_and_cancel_trigger_orders(shared_localnet, client, key_file):

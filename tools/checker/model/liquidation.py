@@ -256,7 +256,7 @@ class Liquidation(Triggers, Prices):
                 self.deleverage_position(taker, get_close_price(-gain))
             else:
                 if reason := self.check_maker(match, maker):
-                    self.cancel_open_order(maker, reason)
+                    self.cancel_maker(maker, reason)
                 else:
                     self.fill_order(match, maker)
                 if taker.open_quantity:

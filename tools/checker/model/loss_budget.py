@@ -41,7 +41,7 @@ class LossBudget(State):
         return loss <= max(0, limit - spent)
 
     def charge_loss_budget(self, order: Order, price: int, lots: int, fee_ppm: int) -> None:
-        if not is_budgeted(order):
+        if not is_budgeted(order) or order.count_exempt_lots():
             return
         account, loss = order.account, compute_budgeted_loss(order, price, lots, fee_ppm)
         _, spent = self.compute_limit_and_spent_loss(account)

@@ -40,7 +40,7 @@ def start_trade(taker: Order) -> Match:
 
 
 def get_fill_lots(maker: Order, taker: Order) -> int:
-    return min(maker.get_fillable_lots(), taker.get_fillable_lots())
+    return min(maker.get_fillable_lots(), taker.get_fillable_lots(), maker.count_exempt_lots() or maker.open_quantity)
 
 
 def _copy_order(order: Order, accounts: dict[int, Account], market: Market) -> Order:
@@ -69,8 +69,10 @@ class Matching(Resting, LossBudget):
     def check_fill(self, order: Order, price: int, lots: int, fee_ppm: int, order_margin: int = 0) -> str | None:
         if not self.can_bear_loss(order, lots, compute_fill_loss(order, price, lots, fee_ppm), order_margin):
             return "insufficient_margin"
-        if is_budgeted(order) and not self.has_loss_budget(
-            order.account, compute_budgeted_loss(order, price, lots, fee_ppm)
+        if (
+            is_budgeted(order)
+            and not order.count_exempt_lots()
+            and not self.has_loss_budget(order.account, compute_budgeted_loss(order, price, lots, fee_ppm))
         ):
             return "trade_key_loss_limit"
         return None
@@ -140,6 +142,9 @@ class Matching(Resting, LossBudget):
     def count_reviewed_orders(self, account: Account, market: Market) -> int:
         return len(self.list_closing_orders(account, market))
 
+    def cancel_maker(self, maker: Order, reason: str) -> None:
+        self.cancel_open_order(maker, reason)
+
     def fill_order(self, match: Match, maker: Order) -> None:
         lots = get_fill_lots(maker, match.taker)
         fees = apply_rate(lots * maker.price, match.maker_fee_ppm), apply_rate(lots * maker.price, match.taker_fee_ppm)
@@ -159,7 +164,7 @@ class Matching(Resting, LossBudget):
         terms = match.taker.market, match.taker.side, match.price
         for maker, reason in self.iterate_steps(match, iter(lambda: self.find_maker(*terms), None)):
             if reason:
-                self.cancel_open_order(maker, reason)
+                self.cancel_maker(maker, reason)
             else:
                 self.fill_order(match, maker)
         if can_rest and match.taker.get_fillable_lots():

@@ -83,7 +83,7 @@ class Orders(Matching):
             reason = self.check_maker(start_trade(order), maker)
             if not reason or reason == "self_trade":
                 break
-            self.cancel_open_order(maker, reason)
+            self.cancel_maker(maker, reason)
         step_count += self.remove_skipped_orders(market, order.side, order.price, work_limit - step_count)
         self.charge_work(self.matching_pool, order.account, step_count)
         return "post_only_would_cross" if market.is_crossed_by(order.side, order.price) else None
@@ -209,7 +209,7 @@ class Orders(Matching):
             old.is_from_trade_key = self.is_signed_by_trade_key
             order = old
         else:
-            order = replace(old, id=0, price=price, open_quantity=open_quantity)
+            order = replace(old, id=0, exempt_lots=0, price=price, open_quantity=open_quantity)
             order.is_from_trade_key = self.is_signed_by_trade_key
             if reason := self.admit_order(order, True, old):
                 return reason

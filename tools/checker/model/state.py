@@ -60,6 +60,10 @@ class Order:
     cancel_scope: int | None = None  # Of the widest bulk cancel that has cancelled it. None while it is live.
     is_detached: bool = False
     is_fired: bool = False
+    exempt_lots: int = 0  # Of a fired order: its first lots to fill, which are outside the loss budget.
+
+    def count_exempt_lots(self) -> int:
+        return max(0, self.exempt_lots - self.filled_quantity) if self.is_from_trade_key else 0
 
     def get_margin(self) -> int:
         return (self.open_quantity - self.closing_lots) * self.margin_per_lot

@@ -4,7 +4,6 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 from ..codec import Record, encode
-from .loss_budget import NO_LOSS_LIMIT_PPM
 from .matching import Match
 from .orders import GOOD_TILL_CANCEL, IMMEDIATE_OR_CANCEL, MAX_QUANTITY, NO_ACTION_INDEX, Orders
 from .state import ACTIVE, CANCEL_REASON, EVENT, MAX_PRICE, SELL, SIGNS, Account, Market, Order, clamp_value
@@ -41,6 +40,7 @@ class Triggers(Orders):
         super().__init__(config)
         self.triggers: dict[int, Trigger] = {}  # By trigger id.
         self.last_trigger_id = self.bracket_count = self.fired_count = self.market_cursor = self.account_cursor = 0
+        self.fired_triggers: dict[int, Trigger] = {}  # The reduce-only ones that rest as budgeted orders, by order id.
         self.new_exits: list[Trigger] = []  # Of the entry that is being placed.
         self.incoming_bracket_number = 0
         self.revoked_keys: list[bytes] = []  # Those that the current request names.
@@ -253,7 +253,7 @@ class Triggers(Orders):
             position = order.account.get_reducible(order.market, trigger.info["side"])
             growth = -lots if order.side == trigger.info["side"] else lots
             is_entry = 0 < order.bracket_number == trigger.bracket_number
-            if order.is_from_trade_key:
+            if order.is_from_trade_key and order.filled_quantity > order.exempt_lots:
                 old_lots = position - growth if trigger.exempt_lots is None else trigger.exempt_lots
                 trigger.exempt_lots = clamp_value(old_lots, 0, trigger.info["quantity"] if is_entry else MAX_QUANTITY)
                 trigger.has_enlarged_entry |= is_entry
@@ -305,18 +305,15 @@ class Triggers(Orders):
             quantity = min(quantity, account.get_reducible(market, side))
         slippage = market.mark * info["max_slippage_ppm"] // PARTS_PER_MILLION
         price = info["limit_price"] or clamp_value(market.mark + SIGNS[side] * slippage, 1, MAX_PRICE)
-        is_split = 0 < (trigger.exempt_lots or 0) < quantity
-        lots = trigger.exempt_lots if trigger.exempt_lots and is_split else quantity
-        loss = quantity * SIGNS[side] * (price - market.mark)
-        shares_remainder = (
-            is_split
-            and info["limit_price"]
-            and (account.loss_limit_ppm == NO_LOSS_LIMIT_PPM or self.has_loss_budget(account, loss))
+        exceeds_exempt_lots = trigger.exempt_lots is not None and trigger.exempt_lots < quantity
+        is_split = bool(exceeds_exempt_lots and trigger.exempt_lots) and (
+            not info["limit_price"] or self.crosses_book(market, side, price)
         )
-        time_in_force = GOOD_TILL_CANCEL if info["limit_price"] and not shares_remainder else IMMEDIATE_OR_CANCEL
+        lots = trigger.exempt_lots if trigger.exempt_lots and is_split else quantity
+        time_in_force = GOOD_TILL_CANCEL if info["limit_price"] and not is_split else IMMEDIATE_OR_CANCEL
         self.fill_work_pools()
         self.request_work, self.schedule_rejection = self.max_request_work, None
-        self.is_signed_by_trade_key = trigger.is_from_trade_key or trigger.exempt_lots == 0
+        self.is_signed_by_trade_key = trigger.is_from_trade_key or (exceeds_exempt_lots and not is_split)
         fields = market.index, side, price, lots, info["client_order_id"], time_in_force, info["is_reduce_only"], 0
         filled_quantity = resting_quantity = 0
         if reason := self.place_order(account, NO_ACTION_INDEX, *fields):
@@ -329,6 +326,9 @@ class Triggers(Orders):
                 self.resize_exit(other, quantity)
             else:
                 self.cancel_trigger(other, "exit_fired")
+        if self.rules_version >= 6 and self.is_signed_by_trade_key and info["is_reduce_only"] and resting_quantity:
+            self.orders[self.last_order_id].exempt_lots = trigger.exempt_lots or 0
+            self.fired_triggers[self.last_order_id] = trigger
         blocked_ends = EVENT["RemainderCancelled"], CANCEL_REASON["trade_key_loss_limit"]
         needs_retry = any((event[0], event[-1]) == blocked_ends for event in self.events[event_index:])
         if self.rules_version >= 6:
@@ -336,14 +336,32 @@ class Triggers(Orders):
         if not needs_retry:
             return
         trigger.exempt_lots = trigger.exempt_lots and max(0, trigger.exempt_lots - filled_quantity)
+        can_rest = is_split and info["limit_price"] and not self.crosses_book(market, side, price)
+        continues_split = can_rest or (is_split and not trigger.exempt_lots)
         if self.rules_version >= 6 and self.is_blocked(market, side, price):
             self.blocked_markets.add(market.index)
-        elif shares_remainder or (is_split and not trigger.exempt_lots):
-            trigger.exempt_lots = 0
-        elif not (info["is_reduce_only"] and self.try_move_trigger_price(trigger, market.mark)):
+        elif not (continues_split or (info["is_reduce_only"] and self.try_move_trigger_price(trigger, market.mark))):
             return
         info["quantity"] = info["quantity"] and quantity
         self.add_trigger(trigger, None)
+
+    def remove_order(self, order: Order) -> None:
+        self.fired_triggers.pop(order.id, None)
+        super().remove_order(order)
+
+    def cancel_maker(self, maker: Order, reason: str) -> None:
+        trigger, account = self.fired_triggers.get(maker.id), maker.account
+        super().cancel_maker(maker, reason)
+        if not trigger or reason != "trade_key_loss_limit" or len(self.triggers) + 2 > self.limits["max_orders"]:
+            return
+        market_count = len(self.list_triggers(account, maker.market.index))
+        if len(account.trigger_ids) >= MAX_COUNT_PER_ACCOUNT or market_count >= MAX_COUNT_PER_MARKET:
+            return
+        trigger.info.update(quantity=maker.open_quantity, entry_client_order_id=None)
+        trigger.bracket_number, trigger.has_enlarged_entry = 0, False
+        trigger.exempt_lots = None if trigger.is_from_trade_key else 0
+        if self.try_move_trigger_price(trigger, maker.market.mark):
+            self.add_trigger(trigger, None)
 
     def try_move_trigger_price(self, trigger: Trigger, mark: int) -> bool:
         """Charges the retry. Returns False if the order ends instead."""

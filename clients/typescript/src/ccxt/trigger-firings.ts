@@ -26,9 +26,14 @@ async function isRearmedAs({ client }: Context, record: TriggerRecord, next: Tri
   const hasRemainder = record.status === "rejected" || record.cancelReason !== null;
   if (hasRemainder && distance === 1) return true;
   const isUnpaidRetry = distance === 1 + Math.floor(markPrice / UNPAID_RETRY_DISTANCE_DIVISOR);
-  if (next.triggerPrice !== order.triggerPrice && !isUnpaidRetry) return false;
-  const events = (await client.fetchBlock(record.height))?.events ?? [];
-  return events.some((event) => event.type === "trigger_order_placed" && event.order.triggerId === next.triggerId);
+  const isPlacedAt = async (height: bigint) =>
+    (await client.fetchBlock(height))?.events.some(
+      (event) => event.type === "trigger_order_placed" && event.order.triggerId === next.triggerId,
+    ) ?? false;
+  if ((next.triggerPrice === order.triggerPrice || isUnpaidRetry) && (await isPlacedAt(record.height))) return true;
+  // An order that has rested is armed again in the block in which the loss budget cancels it.
+  const status = order.limitPrice && record.orderId ? await client.fetchOrderStatusById(record.orderId) : null;
+  return status?.cancelReason === "trade_key_loss_limit" && !!status.closedHeight && isPlacedAt(status.closedHeight);
 }
 
 /** Returns the cached firings before `trigger`, from the latest, or null if they are unknown. */
