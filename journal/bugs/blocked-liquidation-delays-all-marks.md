@@ -1,24 +1,34 @@
-# A liquidation behind cancelled orders delays all mark prices
+# A liquidation behind cancelled orders delayed all mark prices
 
-Status: open, in rules version 6.
+Status: fixed in rules version 6. Found by the independent, model-run test `cancelled_orders_freeze_other_markets`.
 
-## Problem
+## How it showed
 
-An independent, model-run test rested 1,000,000 bids of $10 in one market, and cancelled them as a position of $10,000 there became liquidatable. Another market's mark price followed a fall of 8% after 16 blocks
+It rested 1,000,000 bids of $10 in one market, and cancelled them as a position of $10,000 there became liquidatable. Another market's mark price followed a fall of 8% after 16 blocks
 and 3.5 s, against 0.1 s in release 0.5.0, and that market was paused as `mark_lagging`. The bids cost no fee.
 
 ## Cause
 
-A block [detaches at most 50,000 cancelled orders](one-order-detached-millions.md), plus each market's share. At `Crossing::blocked`, `Liquidator::close_lots` ends the block's liquidation budget, because live orders may follow.
+A block [detaches at most 50,000 cancelled orders](one-order-detached-millions.md), plus each market's share. At a further one, the liquidation ended the block's budget, because live orders may follow.
 All markets share one pass, and no mark price moves before it has ended.
 
-## Design to try
+## Fix
 
-List the blocked account with the waiting accounts, and let the pass continue. Until its liquidation ends, a step leaves out the markets in which it has a position, so its equity cannot fall. The other markets move.
-An attacker could still hold a position in every market, so the wait also needs a limit in block time, after which the liquidation deleverages. The step fraction, the waiting accounts and both reference models change.
+The pass only has to ensure that no step makes an equity negative. So a blocked account joins the waiting list, like a hedge that awaits a gain, and the steps continue while its equity covers the next one.
+If it does not, the account is deleveraged. Each later block starts a pass, until the liquidation reaches the book.
 
-Deleveraging at once was the earlier bug: it closed an uninvolved account's position ahead of a live bid. Detaching without a limit stalls the block itself.
+| Option | Verdict |
+|---|---|
+| Deleverage at once | The earlier bug: it closed an uninvolved position ahead of a live bid |
+| Detach without a limit | It stalls the block |
+| Leave the account's markets out of the steps | An attacker holds a position in every market, and unequal steps break hedges |
+| Also limit that wait in time | It needs a deadline in the state, and still pauses the markets until then |
 
-## Test
+## Tests
 
-`TriggerOrderTest.LiquidationBehindSkippedOrdersDelaysNoOtherMarketsMarkPrice` is an expected failure.
+`TriggerOrderTest.LiquidationBehindSkippedOrdersDelaysNoOtherMarketsMarkPrice`, which was an expected failure, and `LiquidationWaitsBehindSkippedOrdersOnlyWhileItsEquityLasts`. Both reference models follow the rule.
+
+## Cost
+
+An account that loses its whole maintenance margin while it is blocked is deleveraged, although a live order may lie behind the skipped ones. Funding waits for the list, and each block has one pass until then.
+Other liquidations test one counter more.

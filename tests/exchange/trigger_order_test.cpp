@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "exchange_fixture.h"
 
 namespace furrow::exchange {
@@ -361,7 +359,6 @@ TEST_F(TriggerOrderTest, FiringAndLiquidationWaitForALiveBidBehindSkippedOrders)
   }
 }
 
-// Expected to fail: a known issue. The blocked liquidation in market 0 keeps the pass of all markets from ending.
 TEST_F(TriggerOrderTest, LiquidationBehindSkippedOrdersDelaysNoOtherMarketsMarkPrice) {
   SKIP_UNLESS_RULES_VERSION(6);
   constexpr std::uint32_t kAttacker = 2;
@@ -385,7 +382,34 @@ TEST_F(TriggerOrderTest, LiquidationBehindSkippedOrdersDelaysNoOtherMarketsMarkP
     execute_block();
   }
   ASSERT_EQ(get_market(1).oracle_price, Price{99'900});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_market(1).mark_price, Price{99'900}), "mark_price");
+  EXPECT_EQ(get_market(1).mark_price, Price{99'900});
+}
+
+TEST_F(TriggerOrderTest, LiquidationWaitsBehindSkippedOrdersOnlyWhileItsEquityLasts) {
+  SKIP_UNLESS_RULES_VERSION(6);
+  constexpr std::uint32_t kAttacker = 2;
+  config_.limits.max_bulk_cancels_per_second = 1;
+  for (const std::uint32_t price : {94'400U, 88'000U}) {
+    start_with_dollars({10'100, 10'000'000, 50'000});
+    execute_trade(kTrader, kMaker);
+    set_oracle_price(95'000);
+    std::vector<Action> bids(100);
+    for (std::uint64_t id = 0; id < bids.size(); ++id) bids[id] = make_order(id, Side::buy, 94'480, 200);
+    add_request(kAttacker, bids);
+    ASSERT_THAT(list_rejections(execute_request(kMaker, {make_order(1, Side::buy, 94'390, kLots)})), IsEmpty());
+    execute_request(kAttacker, {ScheduleCancelAll{block_.time_ms + 250}});
+    block_.detach_pool_count = 4;
+    const std::vector<Fill> fills = select_events<Fill>(set_oracle_price(price));
+    EXPECT_EQ(get_market().mark_price, Price{price});
+    EXPECT_THAT(fills, testing::Each(testing::Field(&Fill::kind, FillKind::deleverage)));
+    EXPECT_EQ(fills.empty(), price == 94'400);
+    if (!fills.empty()) continue;
+    // No price changes, so only the blocked account causes these passes.
+    block_.detach_pool_count = 4;
+    EXPECT_THAT(select_events<Fill>(execute_block()), IsEmpty());
+    EXPECT_THAT(select_events<Fill>(execute_block()),
+                testing::ElementsAre(testing::Field(&Fill::kind, FillKind::liquidation)));
+  }
 }
 
 TEST_F(TriggerOrderTest, CancelAllOfOpeningTriggerOrdersNeedsNoAllowance) {

@@ -5,6 +5,7 @@ from math import trunc
 
 from ..codec import Record
 from ..valuation import apply_rate
+from .book import DETACH_POOL_COUNT
 from .matching import DELEVERAGE, LIQUIDATION, Match
 from .prices import Prices
 from .state import (
@@ -50,7 +51,7 @@ class Liquidation(Triggers, Prices):
         self.shortfalls: list[Account] = []  # At the start of the pass, by descending pass_index.
         self.waiting_accounts: list[Account] = []
         self.waiting_cost = 0
-        self.was_last_step_partial = False
+        self.was_last_step_partial = self.has_blocked_account = False
         self.liquidation_count = 0
 
     def is_funding_due(self) -> bool:
@@ -90,8 +91,10 @@ class Liquidation(Triggers, Prices):
         elif self.pass_cursor is None:
             return not self.is_funding_due() and (self.liquidate_waiting_accounts() or self.take_step())
         elif self.shortfalls and (account := self.shortfalls[-1]).pass_index == self.pass_cursor:
-            if self.valuator.compute_surplus_bound(account) < 0 and not self.start_waiting(account):
-                self.liquidate_position(account)
+            is_due = self.valuator.compute_surplus_bound(account) < 0 and not self.start_waiting(account)
+            is_blocked = is_due and self.is_behind_skipped_orders(account)
+            if is_due and not (is_blocked and self.try_list_account(account)):
+                self.liquidate_position(account, is_blocked)
             else:
                 self.pass_cursor = self.shortfalls.pop().pass_index + 1
                 self.unit_count -= self.visit_costs[account.pass_index]
@@ -118,28 +121,45 @@ class Liquidation(Triggers, Prices):
 
     def start_waiting(self, account: Account) -> bool:
         survives_any_step, is_solvent = self.compute_outlook(account)
-        cost = self.visit_costs[account.pass_index]
-        if (survives_any_step or is_solvent) and self.waiting_cost + cost <= MAX_WAITING_COST:
-            self.waiting_accounts.append(account)
-            self.waiting_cost += cost
-            return True
-        return survives_any_step
+        return ((survives_any_step or is_solvent) and self.try_list_account(account)) or survives_any_step
 
-    def can_wait_through_step(self, account: Account, moves: dict[int, int]) -> bool:
-        survives_any_step, is_solvent = self.compute_outlook(account)
+    def try_list_account(self, account: Account) -> bool:
+        cost = self.visit_costs[account.pass_index]
+        if self.waiting_cost + cost > MAX_WAITING_COST:
+            return False
+        self.waiting_accounts.append(account)
+        self.waiting_cost += cost
+        return True
+
+    def is_behind_skipped_orders(self, account: Account) -> bool:
+        if self.rules_version < 6 or self.detach_counts[None] < DETACH_POOL_COUNT:
+            return False
+        taker = self.select_position(account, account.maintenance_margin - self.valuator.compute_equity(account))
+        return self.is_blocked(taker.market, taker.side, self.compute_close_price(taker, taker.market.get_tolerance()))
+
+    def survives_step(self, account: Account, moves: dict[int, int]) -> bool:
         gain = sum(
             entry.size * divide_truncated(moves.get(key, 0), TICK_SCALE) for key, entry in account.positions.items()
         )
-        return survives_any_step or (is_solvent and self.valuator.compute_equity(account) + gain >= 0)
+        return self.valuator.compute_equity(account) + gain >= 0
+
+    def can_wait_through_step(self, account: Account, moves: dict[int, int]) -> bool:
+        survives_any_step, is_solvent = self.compute_outlook(account)
+        return survives_any_step or (is_solvent and self.survives_step(account, moves))
 
     def liquidate_waiting_accounts(self) -> bool:
         """Returns False if all of them can take the next step."""
         moves, event_count = self.plan_step() if self.waiting_accounts else {}, len(self.events)
+        self.has_blocked_account = False
         for account in self.waiting_accounts:
             while self.valuator.compute_surplus_bound(account) < 0 and not self.can_wait_through_step(account, moves):
+                is_blocked = self.is_behind_skipped_orders(account)
+                if is_blocked and self.survives_step(account, moves):
+                    self.has_blocked_account = True
+                    break
                 if self.get_remaining_units() <= 0:
                     return True
-                self.liquidate_position(account)
+                self.liquidate_position(account, is_blocked)
         self.unit_count -= self.waiting_cost
         return len(self.events) > event_count
 
@@ -167,6 +187,8 @@ class Liquidation(Triggers, Prices):
         """Returns False if every mark price equals its oracle price."""
         self.waiting_accounts, self.waiting_cost, self.was_last_step_partial = [], 0, False
         if not (moves := self.plan_step()):
+            if self.has_blocked_account:
+                self.start_pass()
             return False
         markets = [self.markets[index] for index in sorted(moves)]
         for market in markets:
@@ -197,7 +219,7 @@ class Liquidation(Triggers, Prices):
                 taker.open_quantity = part
         return taker
 
-    def liquidate_position(self, account: Account) -> None:
+    def liquidate_position(self, account: Account, ignores_book: bool) -> None:
         equity, margin = self.valuator.compute_equity(account), account.maintenance_margin
         if self.rules_version >= 6:
             self.set_points(account, self.compute_points(account))
@@ -212,7 +234,7 @@ class Liquidation(Triggers, Prices):
         self.unit_count += UNITS_PER_EVENT * count
         taker = self.select_position(account, margin - equity)
         first_event_index = len(self.events)
-        self.close_position(taker)
+        self.close_position(taker, ignores_book)
         self.charge_fees(taker, first_event_index)
         payment = max(0, -self.valuator.compute_equity(account))
         account.collateral += payment
@@ -236,24 +258,24 @@ class Liquidation(Triggers, Prices):
             self.insurance_fund += fee
             self.events[index] = (*event[:TAKER_FEE_INDEX], encode_amount(fee), *event[TAKER_FEE_INDEX + 1 :])
 
-    def close_position(self, taker: Order) -> None:
+    def compute_close_price(self, taker: Order, tolerance: int) -> int:
         market, sign = taker.market, SIGNS[taker.side]
         active_ms = self.previous_ms if market.reported_status == ACTIVE else market.last_active_ms
         increase_time_ms = taker.account.positions[market.index].increase_time_ms
         is_insured = active_ms - increase_time_ms > self.config["max_oracle_age_ms"]
+        cover = self.valuator.compute_equity(taker.account) + (max(0, self.insurance_fund) if is_insured else 0)
+        distance = min(tolerance - market.get_lot_gain(-sign), cover // taker.open_quantity)
+        return clamp_value(market.mark + sign * distance, 1, MAX_PRICE)
 
-        def get_close_price(distance: int) -> int:
-            cover = self.valuator.compute_equity(taker.account) + (max(0, self.insurance_fund) if is_insured else 0)
-            return clamp_value(market.mark + sign * min(distance, cover // taker.open_quantity), 1, MAX_PRICE)
-
-        gain = market.get_lot_gain(-sign)
-        price = get_close_price(market.get_tolerance() - gain)
+    def close_position(self, taker: Order, ignores_book: bool) -> None:
+        market = taker.market
+        price = self.compute_close_price(taker, market.get_tolerance())
         match = Match(taker, price, LIQUIDATION, max(0, market.config["maker_fee_ppm"]), 0)
         while True:
-            if self.is_blocked(market, taker.side, price):
-                self.unit_count = 0
-            elif not (maker := self.find_maker(market, taker.side, price)):
-                self.deleverage_position(taker, get_close_price(-gain))
+            if self.is_blocked(market, taker.side, price) and not ignores_book:
+                return
+            if not (maker := self.find_maker(market, taker.side, price)):
+                self.deleverage_position(taker, self.compute_close_price(taker, 0))
             else:
                 if reason := self.check_maker(match, maker):
                     self.cancel_maker(maker, reason)
