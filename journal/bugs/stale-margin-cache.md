@@ -32,6 +32,31 @@ The same estimate also left `Portfolios` as `funded_action_count`, so a restored
 
 ## Cost
 
-One more read of the drift for each fill. A true divergence in a block of version 3 to 5 is reported after at least one more execution. **Still open:** two accounts that each pass about 100 of 200 checks in one block exceed the limit (`FindsLongPrefixesOfTwoAccounts`), and a trader can arrange that on 0.5.0. No limit suffices. The fix to try is to give the executor the certified result pages, from the log or a peer, and to flip the last check before the first differing receipt.
+One more read of the drift for each fill. A true divergence in a block of version 3 to 5 is reported after at least one more execution.
 
-While neither release has a quorum, the error splits the votes and halts the chain until a quorum is upgraded (`mixed_releases_halt_on_margin_error`). A restart of some 0.5.0 validators splits them in the same way. Following the old header of f + 1 voters would keep the chain live by making the wrong payment, and was not built.
+## The guesses were a product over the accounts
+
+`two_accounts_defeat_margin_guess` let two accounts each pass 101 of 202 checks in one block, and the upgraded chain stayed down. A trader can arrange that on 0.5.0, so no limit suffices.
+
+After 16 guesses the executor now asks for the block's certified results: from its own log, or else from any peer, verified against the header's root. `MarginVerdictSearch` then corrects one verdict at a time, at the first wrong byte of the events.
+
+| How to find the check behind that byte | Verdict |
+|---|---|
+| Pass the event index to each check | One execution for each correction, but a change to the hot path and to the frozen rules of versions 3 and 4 |
+| Invert each check in turn | One execution for each check of the block |
+| Binary search, inverting all later verdicts | An action with two checks fails alike if either does, so the inversion can hide the check |
+| **Binary search, with all later verdicts false and then all true** | Chosen. At most 2 log2(checks) + 1 executions for each change of an account's verdicts: under 80 for that block |
+
+I had hoped to delete the guesses. They stay for two cases without results: the replayer, which recomputes lost ones, and the checks of a funding sample, which change the state and cause no event.
+For the latter the search runs twice, with those checks failing and passing. A block that needs both the search and a mixed outcome of a funding sample's checks, or whose results no node has, can still defeat it.
+A node that has run out of guesses waits for the results instead of exiting, and executes nothing meanwhile: validators that all stop at the same wrong guess could otherwise certify its descendants.
+
+`MarginErrorGuessTest` has 500 random blocks of actions with several checks or no event. `test_stopped_chain.py` resumes such a network of 0.5.0, in which one validator must download the results. The search costs nothing unless a header differs.
+
+## The stall of a half-upgraded chain
+
+While neither release has a quorum, the error splits the votes, and nothing commits until a quorum is upgraded (`mixed_releases_halt_on_margin_error`). A restart of some 0.5.0 validators splits them in the same way.
+
+No safe rule ends that sooner. Validators of 0.5.0 never sign the correct header, so upgraded ones would have to sign the wrong one after they have signed the correct one. Suppose that they did so on seeing k votes for it.
+Up to f of those voters are faulty, and may also have completed a hidden certificate for the correct header. That is impossible only if k − f > f, and then the wrong header has a quorum already. So any smaller k allows two certified headers for one height.
+The upgraded release could instead repeat the error until version 6, but that makes the wrong payment, and the cache depends on each validator's last restart.

@@ -1,4 +1,4 @@
-"""Resumes the chain of tests/migration/write_stopped_network.py, which certified a wrong margin check."""
+"""Resumes the chains of tests/migration/write_stopped_network.py, which certified a wrong margin check."""
 
 import json
 from contextlib import ExitStack
@@ -8,10 +8,11 @@ import pytest
 from test_upgrade import OldNetwork
 
 
-@pytest.fixture
-def network(tmp_path):
+@pytest.fixture(params=["stopped_network", "stopped_network_of_two_traders"])
+def network(request, tmp_path):
+    """Validator 3 lacks the block. With two traders, only its certified results identify the passed checks."""
     with ExitStack() as stack:
-        yield OldNetwork(tmp_path, stack, 5, "stopped_network")
+        yield OldNetwork(tmp_path, stack, 5, request.param)
 
 
 def test_validators_resume_with_the_certified_result(network):

@@ -13,6 +13,18 @@ Result<void> process_message(OfflineExecution& execution, ExecutionInput message
   return execution.get_status();
 }
 
+Result<void> apply_blocks(OfflineExecution& execution, const storage::History& history, ApplyCommittedBlocks blocks) {
+  execution.queue_message(std::move(blocks));
+  while (execution.run_step()) {
+    std::ignore = execution.take_commits();
+    if (const auto request = execution.take_results_request()) {
+      const auto results = history.read_block_results(request->header);
+      execution.queue_message(CertifiedResultsFound{request->header.height, results ? *results : nullptr});
+    }
+  }
+  return execution.get_status();
+}
+
 Result<void> restore_snapshot(OfflineExecution& execution, const storage::SnapshotFileReader& snapshot) {
   const auto certificate = std::make_shared<const QuorumCertificate>(snapshot.get_header().certificate);
   const Height height = certificate->get_committed_height();
@@ -57,8 +69,8 @@ Result<SharedState> compute_state(const Chain& chain, const storage::RecoveredDi
     if (blocks.empty()) break;
     // Execution takes the header from the certificate and does not check its signatures.
     const ExecutionHeader header = *(certificate.data.committed_header = blocks.back().header);
-    FURROW_RETURN_IF_ERROR(process_message(
-        execution,
+    FURROW_RETURN_IF_ERROR(apply_blocks(
+        execution, *directory.history,
         ApplyCommittedBlocks{std::move(blocks), std::make_shared<const QuorumCertificate>(std::move(certificate))}));
     if (execution.get_state()->get_header() != header) {
       return make_error("the block at height {} does not extend the blocks before it", header.height);

@@ -2,13 +2,34 @@
 
 namespace furrow::execution {
 
+void MarginErrorGuess::rewind() {
+  has_accepted_check_ = false;
+  if (is_searching_) return searches_.front().rewind();
+  check_counts_.clear();
+}
+
 bool MarginErrorGuess::accept_next_check(std::uint32_t portfolio) {
-  const std::uint32_t index = check_counts_[portfolio]++;
-  const auto exception = guess_.accepted_counts.find(portfolio);
-  const bool is_accepted =
-      exception == guess_.accepted_counts.end() ? guess_.accepts_by_default : index < exception->second;
+  const bool is_accepted = is_searching_ ? searches_.front().accept_next_check(portfolio) : guess_next_check(portfolio);
+  has_check_ = true;
   has_accepted_check_ |= is_accepted;
   return is_accepted;
+}
+
+bool MarginErrorGuess::guess_next_check(std::uint32_t portfolio) {
+  const std::uint32_t index = check_counts_[portfolio]++;
+  const auto exception = guess_.accepted_counts.find(portfolio);
+  return exception == guess_.accepted_counts.end() ? guess_.accepts_by_default : index < exception->second;
+}
+
+// The two searches differ in the checks that cause no event.
+void MarginErrorGuess::set_certified_results(const ResultPages& pages) {
+  for (const bool first_verdict : {false, true}) searches_.emplace_back(pages, first_verdict);
+}
+
+bool MarginErrorGuess::advance_search(const ResultPages& pages) {
+  if (is_searching_ && !searches_.front().advance(pages)) searches_.pop_front();
+  is_searching_ = !searches_.empty();
+  return is_searching_;
 }
 
 bool MarginErrorGuess::advance() {

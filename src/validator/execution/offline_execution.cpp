@@ -28,6 +28,8 @@ void OfflineExecution::send_envelope(Envelope envelope) {
     state_ = std::move(committed->state);
   } else if (auto* const commit = std::get_if<StoreCommit>(std::get_if<StorageInput>(&envelope))) {
     commits_.push_back(std::move(*commit));
+  } else if (auto* const request = std::get_if<FindCertifiedResults>(std::get_if<HistoryReaderInput>(&envelope))) {
+    results_request_ = *request;
   } else {
     queue_.push_back(std::move(envelope));
   }

@@ -23,6 +23,10 @@ class OfflineExecution final : private Outbox {
   [[nodiscard]] const SharedState& get_state() const { return state_; }
   // The commits since the previous call, whose results match their certified headers.
   [[nodiscard]] std::vector<StoreCommit> take_commits() { return std::exchange(commits_, {}); }
+  // The caller answers it with a CertifiedResultsFound.
+  [[nodiscard]] std::optional<FindCertifiedResults> take_results_request() {
+    return std::exchange(results_request_, {});
+  }
 
  private:
   void send_envelope(Envelope envelope) override;
@@ -38,6 +42,7 @@ class OfflineExecution final : private Outbox {
   std::unique_ptr<Component<HasherInput>> hasher_ = make_hasher(context_);
   SharedState state_;
   std::vector<StoreCommit> commits_;
+  std::optional<FindCertifiedResults> results_request_;
   Result<void> status_;
 };
 

@@ -16,12 +16,16 @@ class Replayer final : public Component<ReplayerInput> {
   void handle_message(ReplayerInput message, Instant /*now*/) override {
     std::visit(Overloaded{[this](RecomputeResults& input) { lost_heights_ = std::move(input.heights); },
                           [this](StoredBlocksRead& input) { apply_commits(std::move(input.commits)); },
+                          [this](CertifiedResultsFound& input) {
+                            --unanswered_count_;
+                            execution_->queue_message(std::move(input));
+                          },
                           [this](BackfillStored /*input*/) { --unanswered_count_; }},
                message);
   }
 
   std::optional<MonotonicTime> advance(Instant now) override {
-    if (execution_ && execution_->run_step()) return now.monotonic;
+    if (execution_ && run_step()) return now.monotonic;
     if (execution_) store_results();
     if (unanswered_count_ > 0) return std::nullopt;
     if (execution_ && !execution_->get_status()) return abandon_replay(execution_->get_status().error());
@@ -42,6 +46,15 @@ class Replayer final : public Component<ReplayerInput> {
 
  private:
   [[nodiscard]] Height get_height() const { return execution_->get_state()->get_header().height; }
+
+  bool run_step() {
+    const bool has_worked = execution_->run_step();
+    if (const auto request = execution_->take_results_request()) {
+      ++unanswered_count_;
+      context_.outbox.send<HistoryReaderInput>(FindCertifiedResults{request->header, HistoryClient::replayer});
+    }
+    return has_worked;
+  }
 
   void apply_commits(std::vector<ApplyCommittedBlocks> commits) {
     --unanswered_count_;

@@ -65,8 +65,15 @@ struct RestoreSnapshotChunk {
   Bytes chunk;
 };
 
-using ExecutionInput =
-    std::variant<PrepareBatch, ExecuteBlock, DiscardShadowStates, CommitBlock, ApplyCommittedBlocks,
-                 BeginSnapshotRestore, RestoreSnapshotChunk, PinSnapshot, BatchCheckFinished, HashingFinished>;
+// From the history reader or sync: the answer to FindCertifiedResults. `results` matches the header. It is null only in
+// an execution that has no peers, if the history lacks it.
+struct CertifiedResultsFound {
+  Height height;
+  SharedResults results;
+};
+
+using ExecutionInput = std::variant<PrepareBatch, ExecuteBlock, DiscardShadowStates, CommitBlock, ApplyCommittedBlocks,
+                                    BeginSnapshotRestore, RestoreSnapshotChunk, PinSnapshot, BatchCheckFinished,
+                                    HashingFinished, CertifiedResultsFound>;
 
 }  // namespace furrow

@@ -113,8 +113,16 @@ struct FindMissingHistory {
   Height last_height = committed_header.height;  // Higher gaps are ignored.
 };
 
+// From execution, or the replayer: it cannot reproduce the certified `header` without the block's results. Answered by
+// CertifiedResultsFound, unless the history lacks them and sync is to download them.
+struct FindCertifiedResults {
+  ExecutionHeader header;
+  HistoryClient client = HistoryClient::sync;
+};
+
 // Input of the history reader, which reads the log and snapshots for sync without delaying the log writer.
-using HistoryReaderInput = std::variant<ServeHistory, ReadStoredBlocks, ReadStoredSnapshotChunk, FindMissingHistory>;
+using HistoryReaderInput =
+    std::variant<ServeHistory, ReadStoredBlocks, ReadStoredSnapshotChunk, FindMissingHistory, FindCertifiedResults>;
 
 // From the log writer, one at a time. Answered by SnapshotFinished; until then, both snapshots stay pinned.
 struct WriteSnapshot {

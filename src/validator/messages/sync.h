@@ -85,10 +85,16 @@ struct MissingHistoryFound {
 // From the snapshot writer.
 struct BackfillStored {};
 
-using SyncInput = std::variant<FromPeer<SyncPeerMessage>, LinkChanged, CommitCertified, CommitSubmitted, BlockCommitted,
-                               SnapshotManifestChecked, SnapshotChunkChecked, StorageOpened, CommitStored,
-                               HistoryServed, StoredBlocksRead, StoredSnapshotChunkRead, MissingHistoryFound,
-                               BackfillStored, SnapshotPinned, SnapshotChunkRead, EpochStarted>;
+// From the history reader: the history lacks the results of a FindCertifiedResults.
+struct DownloadCertifiedResults {
+  ExecutionHeader header;
+};
+
+using SyncInput =
+    std::variant<FromPeer<SyncPeerMessage>, LinkChanged, CommitCertified, CommitSubmitted, BlockCommitted,
+                 SnapshotManifestChecked, SnapshotChunkChecked, StorageOpened, CommitStored, HistoryServed,
+                 StoredBlocksRead, StoredSnapshotChunkRead, MissingHistoryFound, BackfillStored, SnapshotPinned,
+                 SnapshotChunkRead, EpochStarted, DownloadCertifiedResults>;
 
 // From sync, repeatedly while `heights` is not empty: no peer serves their results, and the history has every block up
 // to the last of them. It replaces the previous one.
@@ -97,6 +103,6 @@ struct RecomputeResults {
 };
 
 // Input of the replayer, the worker of execution that recomputes lost results in a state of its own.
-using ReplayerInput = std::variant<RecomputeResults, StoredBlocksRead, BackfillStored>;
+using ReplayerInput = std::variant<RecomputeResults, StoredBlocksRead, BackfillStored, CertifiedResultsFound>;
 
 }  // namespace furrow

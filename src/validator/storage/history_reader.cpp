@@ -33,6 +33,7 @@ class HistoryReader final : public Component<HistoryReaderInput> {
                               return outbox_.send<SyncInput>(answer_input(input));
                             outbox_.send<ReplayerInput>(answer_input(input));
                           },
+                          [this](const FindCertifiedResults& input) { find_results(input); },
                           [this](const auto& input) { outbox_.send<SyncInput>(answer_input(input)); }},
                message);
   }
@@ -89,6 +90,14 @@ class HistoryReader final : public Component<HistoryReaderInput> {
       answer.commits.push_back({std::move(blocks), std::make_shared<const QuorumCertificate>(std::move(certificate))});
     }
     return answer;
+  }
+
+  void find_results(const FindCertifiedResults& input) {
+    const auto results = history_->read_block_results(input.header);
+    CertifiedResultsFound answer{input.header.height, results ? *results : nullptr};
+    if (input.client == HistoryClient::replayer) return outbox_.send<ReplayerInput>(std::move(answer));
+    if (!results) return outbox_.send<SyncInput>(DownloadCertifiedResults{input.header});
+    outbox_.send<ExecutionInput>(std::move(answer));
   }
 
   void read_snapshot_chunks() {

@@ -146,7 +146,7 @@ void BlockDownload::request_results(NextDeadline& deadline) {
     PendingBlock& block = blocks_[index];
     if (!block.needs_results) continue;
     if (block.partial_results.get_received_bytes() > 0) {
-      continue_results(block, deadline);
+      block.partial_results.request_slice(context_, block.get_height(), peers_, block.results_request_id, deadline);
       ++partial_count;
       continue;
     }
@@ -170,23 +170,6 @@ bool BlockDownload::request_results_from(std::size_t first_index, NextDeadline& 
   if (!ensure_request(request_id, request, deadline)) return false;
   for (std::size_t index = first_index; index < end_index; ++index) blocks_[index].results_request_id = request_id;
   return true;
-}
-
-void BlockDownload::continue_results(PendingBlock& block, NextDeadline& deadline) {
-  PartialResults& partial = block.partial_results;
-  const bool has_failed = block.results_request_id && !context_.pool.is_awaited(block.results_request_id);
-  if (const auto peer = partial.get_open_page_source();
-      peer && (has_failed || !context_.links.is_up(*peer) || context_.pool.is_banned(*peer, deadline.get_now()))) {
-    partial.discard_open_page();
-  }
-  // Each slice costs a round trip, so their size doubles.
-  const auto size_bytes =
-      static_cast<std::uint32_t>(std::clamp<std::size_t>(partial.get_received_bytes(), choose_response_bytes(),
-                                                         context_.pool.scale_response_bytes(kMaxSyncResponseBytes)));
-  const ResultsRequest request{block.get_height(), partial.get_received_bytes(), size_bytes};
-  const std::optional<PeerIndex> source = partial.get_open_page_source();
-  context_.pool.ensure_request(block.results_request_id, request,
-                               source ? std::span{&*source, 1} : std::span<const PeerIndex>{peers_}, deadline);
 }
 
 ResponseQuality BlockDownload::handle_response(AnsweredRequest answered, MonotonicTime now) {

@@ -91,7 +91,6 @@ class BlockDownload {
     return context_.pool.scale_response_bytes(get_response_bytes(context_.options));
   }
   [[nodiscard]] HeightRange limit_heights(HeightRange heights) const;
-  void continue_results(PendingBlock& block, NextDeadline& deadline);
   bool ensure_request(std::optional<SyncRequestId>& request_id, const SyncRequestBody& body, NextDeadline& deadline);
 
   ResponseQuality add_response(PeerIndex peer, const HeadersRequest& request, HeadersResponse& response);

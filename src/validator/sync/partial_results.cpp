@@ -7,6 +7,22 @@ constexpr std::uint64_t kExpectedMaxPageBytes = 256 * kKibibyte;
 
 }  // namespace
 
+void PartialResults::request_slice(const DownloadContext& context, Height height, std::span<const PeerIndex> peers,
+                                   std::optional<SyncRequestId>& request_id, NextDeadline& deadline) {
+  RequestPool& pool = context.pool;
+  const bool has_failed = request_id && !pool.is_awaited(request_id);
+  if (const auto peer = open_page_source_;
+      peer && (has_failed || !context.links.is_up(*peer) || pool.is_banned(*peer, deadline.get_now()))) {
+    discard_open_page();
+  }
+  // Each slice costs a round trip, so their size doubles.
+  const auto size_bytes = static_cast<std::uint32_t>(
+      std::clamp<std::size_t>(get_received_bytes(), pool.scale_response_bytes(get_response_bytes(context.options)),
+                              pool.scale_response_bytes(kMaxSyncResponseBytes)));
+  pool.ensure_request(request_id, ResultsRequest{height, get_received_bytes(), size_bytes},
+                      open_page_source_ ? std::span<const PeerIndex>{&*open_page_source_, 1} : peers, deadline);
+}
+
 ResponseQuality PartialResults::add_slice(PeerIndex peer, const ExecutionHeader& header, const ResultsRequest& request,
                                           const ResultsResponse& response) {
   const ResponseQuality quality =

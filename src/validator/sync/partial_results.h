@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sync/request_pool.h"
+#include "sync/download_context.h"
 #include "sync/size_limit.h"
 
 namespace furrow::sync {
@@ -12,6 +12,9 @@ class PartialResults {
   // A page ends with a whole receipt, and the largest receipt of any rules version is about a tenth of this.
   static constexpr std::size_t kMaxPageBytes = 256 * kMebibyte;
 
+  // Unless `request_id` is awaited, asks the source of the open page, or else one of `peers`, for the next slice.
+  void request_slice(const DownloadContext& context, Height height, std::span<const PeerIndex> peers,
+                     std::optional<SyncRequestId>& request_id, NextDeadline& deadline);
   // Ignores a slice that does not continue the received bytes.
   [[nodiscard]] ResponseQuality add_slice(PeerIndex peer, const ExecutionHeader& header, const ResultsRequest& request,
                                           const ResultsResponse& response);

@@ -4,6 +4,7 @@
 #include "sync/archive_holders.h"
 #include "sync/backfill.h"
 #include "sync/catch_up.h"
+#include "sync/results_download.h"
 #include "sync/sync_server.h"
 
 namespace furrow::sync {
@@ -38,7 +39,9 @@ class Sync final : public Component<SyncInput> {
     lag_.update_state(*stored_header_, catch_up_pool_.estimate_round_trip(), deadline);
     catch_up_pool_.expire_requests(deadline);
     backfill_pool_.expire_requests(deadline);
+    results_pool_.expire_requests(deadline);
     catch_up_.advance(deadline);
+    results_download_.advance(deadline);
     advance_backfill(deadline);
     server_.advance(deadline);
     report_status(deadline);
@@ -106,6 +109,7 @@ class Sync final : public Component<SyncInput> {
       response.body = UnavailableResponse{};
     if (deliver_response(catch_up_pool_, catch_up_, peer, response)) return;
     if (deliver_response(backfill_pool_, backfill_, peer, response)) return;
+    if (deliver_response(results_pool_, results_download_, peer, response)) return;
     if (const auto* const history = std::get_if<HistoryResponse>(&response.body)) {
       for (HistorySources* sources : backfill_.list_sources()) sources->add_answer(peer, response.request_id, *history);
     }
@@ -129,6 +133,7 @@ class Sync final : public Component<SyncInput> {
       for (HistorySources* sources : backfill_.list_sources()) sources->remove_peer(change.peer);
       catch_up_pool_.cancel_requests(change.peer);
       backfill_pool_.cancel_requests(change.peer);
+      results_pool_.cancel_requests(change.peer);
     } else if (context_.chain.is_validator(change.peer)) {
       const CommitQuery query{.is_subscription = !context_.chain.is_validator(context_.self)};
       context_.outbox.send_to_peer(change.peer, SyncPeerMessage{query});
@@ -158,6 +163,7 @@ class Sync final : public Component<SyncInput> {
 
   void handle_input(const BlockCommitted& input) {
     catch_up_.note_executed_height(input.header.height, now_);
+    results_download_.note_executed_height(input.header.height);
     if (input.certificate) server_.get_snapshot_server().note_commit(input.header, now_);
   }
 
@@ -172,6 +178,7 @@ class Sync final : public Component<SyncInput> {
   void handle_input(StoredSnapshotChunkRead read) { catch_up_.handle_stored_chunk(std::move(read)); }
   void handle_input(HistoryServed served) { server_.handle_served(std::move(served), now_); }
   void handle_input(const MissingHistoryFound& found) { backfill_.handle_missing_history(found, now_); }
+  void handle_input(const DownloadCertifiedResults& input) { results_download_.start_download(input.header); }
   void handle_input(BackfillStored /*input*/) { backfill_.handle_stored_commit(); }
 
   [[nodiscard]] SyncStatus compute_status() const {
@@ -252,6 +259,8 @@ class Sync final : public Component<SyncInput> {
   Backfill backfill_{{context_, options_, links_, certificates_, backfill_pool_},
                      make_first_request_id(context_, "history requests"),
                      make_first_request_id(context_, "block history requests")};
+  RequestPool results_pool_{context_, make_first_request_id(context_, "results requests")};
+  ResultsDownload results_download_{{context_, options_, links_, certificates_, results_pool_}};
   SyncServer server_{context_, options_};
   ArchiveHolders archives_{context_};
 
