@@ -14,21 +14,25 @@ All markets share one pass, and no mark price moves before it has ended.
 
 ## Fix
 
-The pass only has to ensure that no step makes an equity negative. So a blocked account joins the waiting list, like a hedge that awaits a gain, and the steps continue while its equity covers the next one.
-If it does not, the account is deleveraged. Each later block starts a pass, until the liquidation reaches the book.
+The liquidation still waits, but may delay a step for only two blocks. Then it takes the book for empty, as a taker must, and deleverages. The count restarts once all mark prices are current, so
+neither many accounts nor many steps lengthen the delay.
+
+Three guarantees meet here: a block's work is bounded, prices follow within a second, and no mark price moves while an account lacks its maintenance margin. With enough skipped orders,
+all three hold only if the liquidation ends without the book.
 
 | Option | Verdict |
 |---|---|
-| Deleverage at once | The earlier bug: it closed an uninvolved position ahead of a live bid |
+| Deleverage at once | The earlier bug: 120,000 cancelled bids closed an uninvolved position ahead of a live bid. Three blocks pass at least 150,000 |
 | Detach without a limit | It stalls the block |
-| Leave the account's markets out of the steps | An attacker holds a position in every market, and unequal steps break hedges |
-| Also limit that wait in time | It needs a deadline in the state, and still pauses the markets until then |
+| Put the account on the waiting list while its equity covers the next step | Built first, as commit 353607f9. The other mark price followed in 37 ms, nobody was deleveraged, and no equity became negative. But the checker's `solvency` verdict failed on that run: steps began with an account below its maintenance margin |
+| Leave the account's markets out of the steps | It breaks that guarantee too. An attacker holds a position in every market, and unequal steps break hedges |
+
+The wrong guess was that the pass only has to keep equities from becoming negative. The C++ tests did not object, because their solvency auditor never meets an empty detach budget.
 
 ## Tests
 
-`TriggerOrderTest.LiquidationBehindSkippedOrdersDelaysNoOtherMarketsMarkPrice`, which was an expected failure, and `LiquidationWaitsBehindSkippedOrdersOnlyWhileItsEquityLasts`. Both reference models follow the rule.
+`TriggerOrderTest.LiquidationBehindSkippedOrdersDelaysNoOtherMarketsMarkPrice`, which was an expected failure, and `EachLiquidationBehindSkippedOrdersDelaysTheMarkPricesForAtMostTwoBlocks`. Both reference models follow the rule.
 
 ## Cost
 
-An account that loses its whole maintenance margin while it is blocked is deleveraged, although a live order may lie behind the skipped ones. Funding waits for the list, and each block has one pass until then.
-Other liquidations test one counter more.
+Mark prices can still lag for two blocks, which is 0.5 s at the fixed cadence. Behind more than 150,000 skipped orders, a position is deleveraged although a live order may follow them. One byte of the globals.

@@ -20,9 +20,6 @@ class DetachBudget {
     used_shares_.clear();
   }
 
-  // Until then, no market's skipped orders stop matching.
-  [[nodiscard]] bool is_pool_empty() const { return pool_count_ == 0; }
-
   // Returns false if no further order of `market` may be detached.
   [[nodiscard]] bool try_charge_order(MarketId market) {
     if (std::size_t& used_count = used_shares_[market]; used_count < share_count_) {

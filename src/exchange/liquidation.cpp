@@ -17,6 +17,9 @@ constexpr std::int64_t kAccountLiquidatedCost = 16;
 constexpr std::int64_t kCachedPositionsPerUnit = 16;
 // The account's other orders can no longer fill, and the timed cancels remove them.
 constexpr std::uint32_t kMaxCancelCount = 16;
+// The blocks for which skipped orders may delay the mark prices. See
+// journal/bugs/blocked-liquidation-delays-all-marks.md.
+constexpr std::uint8_t kMaxStepDelayCount = 2;
 
 // One block's steps, passes and closings of expired markets.
 class Liquidator {
@@ -43,9 +46,12 @@ class Liquidator {
       state_.waiting_accounts.clear_for_step(fraction.numerator != fraction.denominator);
       exposure_.reset();
       const std::int64_t market_count = markets.move_mark_prices(fraction, block_.events);
-      if (market_count != 0 || has_blocked_account_) scan_.cursor = Portfolios::kFirstSlot;
-      if (market_count == 0) return;
+      if (market_count == 0) {
+        block_.globals.step_delay_count = 0;
+        return;
+      }
       scan_.budget -= market_count;
+      scan_.cursor = Portfolios::kFirstSlot;
     }
   }
 
@@ -79,12 +85,10 @@ class Liquidator {
     while (scan_.cursor != kNoSlot && scan_.cursor != state_.portfolios.get_end_slot()) {
       if (!has_budget()) return false;
       if (const std::optional<AccountId> id = state_.portfolios.find_shortfall(state_.accounts, scan_)) {
-        const bool awaits_gain = try_start_waiting(*id);
-        const bool is_blocked = !awaits_gain && is_behind_skipped_orders(*id);
-        if (awaits_gain || (is_blocked && try_list_account(*id))) {
+        if (try_start_waiting(*id)) {
           scan_.budget -= state_.portfolios.get_visit_cost(scan_.cursor++);
         } else {
-          liquidate_account(*id, is_blocked);
+          liquidate_account(*id);
         }
       }
     }
@@ -109,22 +113,11 @@ class Liquidator {
     return *exposure_;
   }
 
-  [[nodiscard]] bool try_list_account(AccountId id) {
-    return state_.waiting_accounts.try_add_account(id, state_.portfolios.get_visit_cost(scan_.cursor));
-  }
-
-  // Returns whether orders that DetachBudget leaves in the book keep this block from liquidating the account. Live
-  // orders may follow them, so it waits for a later block, but only while no mark price has to wait for that.
-  [[nodiscard]] bool is_behind_skipped_orders(AccountId id) {
-    if (!state_.detach_budget.is_pool_empty()) return false;
-    const Taker taker = plan_liquidation(get_exposure(id).select_position());
-    return find_crossing(block_, taker.market, taker.side, taker.limit_price) == Crossing::blocked;
-  }
-
   // Returns whether the pass moves past an account that is below its maintenance margin.
   [[nodiscard]] bool try_start_waiting(AccountId id) {
     const auto [survives_any_step, is_solvent] = get_exposure(id).compute_outlook(compute_equity(id));
-    const bool is_listed = (survives_any_step || is_solvent) && try_list_account(id);
+    const bool is_listed = (survives_any_step || is_solvent) &&
+                           state_.waiting_accounts.try_add_account(id, state_.portfolios.get_visit_cost(scan_.cursor));
     return is_listed || survives_any_step;
   }
 
@@ -133,21 +126,14 @@ class Liquidator {
   // budget ends.
   [[nodiscard]] bool check_waiting_accounts() {
     const WaitingAccounts& waiting = state_.waiting_accounts;
-    has_blocked_account_ = false;
     for (bool needs_round = waiting.get_count() != 0; std::exchange(needs_round, false);
          scan_.budget -= waiting.get_cost()) {
       if (!has_budget()) return false;
-      has_blocked_account_ = false;
       const StepFraction fraction = state_.markets.compute_step_fraction();
       for (std::uint32_t index = 0; index < waiting.get_count(); ++index) {
         for (const AccountId id = waiting.get_id(index); !has_margin(id) && !can_wait_through_step(id, fraction);) {
-          const bool is_blocked = is_behind_skipped_orders(id);
-          if (is_blocked && compute_equity(id) + get_exposure(id).compute_step_gain(fraction) >= 0) {
-            has_blocked_account_ = true;
-            break;
-          }
           if (!has_budget()) return false;
-          liquidate_account(id, is_blocked);
+          liquidate_account(id);
           needs_round = true;
         }
       }
@@ -162,11 +148,11 @@ class Liquidator {
     return survives_any_step || (is_solvent && equity + exposure.compute_step_gain(fraction) >= 0);
   }
 
-  // Reduces one position. With `ignores_book`, skipped orders cause deleveraging instead of ending that.
-  void liquidate_account(AccountId id, bool ignores_book) {
+  // Reduces one position.
+  void liquidate_account(AccountId id) {
     AccountExposure& exposure = get_exposure(id);
     const Position position = exposure.select_position();
-    liquidate_position(position, ignores_book);
+    liquidate_position(position);
     exposure.update_position(position.get_market());
     const std::int64_t cost = state_.portfolios.get_visit_cost(get_account(id).portfolio);
     scan_.budget -= divide_rounding_up(cost, kCachedPositionsPerUnit);
@@ -213,14 +199,14 @@ class Liquidator {
   }
 
   // `position` is a copy from before the liquidation.
-  void liquidate_position(const Position& position, bool ignores_book) {
+  void liquidate_position(const Position& position) {
     const AccountHandle account = state_.accounts.mutate_account(position.account);
     const AccountRisk risk = state_.portfolios.compute_risk(*account.record);
     // An emptied account has no refill, which would also apply to the time since its last request.
     if (block_.globals.has_rules(6)) block_.compute_allowance(*account.record).charge_actions(*account.record, 0);
     cancel_first_orders(account);
     const std::size_t first_event_index = block_.events.size();
-    close_lots(position, ignores_book);
+    close_lots(position);
     const Int128 equity = state_.portfolios.compute_risk(*account.record).equity;
     const Int128 fee = assign_fees(position.get_market(), first_event_index, std::max<Int128>(equity, 0));
     const Int128 insurance_payment = std::max<Int128>(-equity, 0);
@@ -273,22 +259,21 @@ class Liquidator {
     prefetch_fills(state_, prefetched_takers_);
   }
 
-  [[nodiscard]] Taker plan_liquidation(const Position& position) const {
-    const LotValues values = state_.markets.get_lot_values(kNewestLayer, position.get_market());
-    Taker taker = make_taker(position, compute_closed_quantity(position, values));
-    taker.limit_price = compute_close_price(position, taker, values.get_tolerance() - values.get_gain(position.size));
-    return taker;
-  }
-
   // Closes lots on the book and then by deleveraging, unless the budget ends.
-  void close_lots(const Position& position, bool ignores_book) {
-    const std::int64_t lot_loss =
-        -state_.markets.get_lot_values(kNewestLayer, position.get_market()).get_gain(position.size);
-    Taker taker = plan_liquidation(position);
+  void close_lots(const Position& position) {
+    const LotValues values = state_.markets.get_lot_values(kNewestLayer, position.get_market());
+    const std::int64_t lot_loss = -values.get_gain(position.size);
+    Taker taker = make_taker(position, compute_closed_quantity(position, values));
+    taker.limit_price = compute_close_price(position, taker, lot_loss + values.get_tolerance());
     prefetch_liquidations(position);
     do {
       const Crossing crossing = find_crossing(block_, taker.market, taker.side, taker.limit_price);
-      if (crossing == Crossing::blocked && !ignores_book) return;
+      // Live orders may follow the skipped ones, so the next block continues. No mark price moves until then.
+      if (crossing == Crossing::blocked && block_.globals.step_delay_count < kMaxStepDelayCount) {
+        if (state_.markets.has_lagging_market()) ++block_.globals.step_delay_count;
+        scan_.budget = 0;
+        return;
+      }
       if (crossing != Crossing::maker) {
         deleverage_counterparty(taker, compute_close_price(position, taker, lot_loss));
         continue;
@@ -341,7 +326,6 @@ class Liquidator {
   State& state_;
   MarginScan scan_;
   std::int64_t charged_event_count_;
-  bool has_blocked_account_ = false;         // On the waiting list. No step may follow, so it needs a pass of its own.
   std::optional<AccountExposure> exposure_;  // Of the account that was examined last.
   std::vector<Trade> prefetched_takers_;
 };

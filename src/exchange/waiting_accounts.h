@@ -5,8 +5,8 @@
 
 namespace furrow::exchange {
 
-// The accounts that the current or last pass has left below their maintenance margin, because they await a gain or
-// the live orders behind skipped ones. They are checked again in the block that takes the next step.
+// The accounts that the current or last pass has left below their maintenance margin, because they await a gain. They
+// are checked again in the block that takes the next step.
 class WaitingAccounts {
  public:
   explicit WaitingAccounts(state::Store& store) : header_{store, 1}, ids_{store, kMaxCost} {}

@@ -20,7 +20,6 @@ void ReferenceModel::run_steps_and_passes() {
       deleverage_counterparty(taker, market.info.mark_price);
     }
   }
-  const auto is_lagging = [](const ModelMarket& market) { return market.info.mark_price != market.info.oracle_price; };
   while (true) {
     if (pass_index_ == traders_.size()) pass_index_.reset();
     if (!has_budget()) return;
@@ -35,19 +34,19 @@ void ReferenceModel::run_steps_and_passes() {
     const std::int64_t lagging_count = std::ranges::count_if(markets_, is_lagging);
     if (lagging_count > 0) move_marks();
     was_last_step_partial_ = std::ranges::any_of(markets_, is_lagging);
-    if (lagging_count > 0 || has_blocked_account_) pass_index_ = 0;
-    if (lagging_count == 0) return;
+    if (lagging_count == 0) {
+      step_delay_count_ = 0;
+      return;
+    }
     liquidation_budget_ -= lagging_count;
+    pass_index_ = 0;
   }
 }
 
 void ReferenceModel::visit_account(AccountId id) {
   if (get_equity(id) < get_maintenance_margin(id)) {
     const bool fits_in_list = waiting_cost_ + get_visit_cost(id) <= 1LL << 20U;
-    if (!can_await_gain(id) || (!fits_in_list && !survives_any_step(id))) {
-      const bool is_blocked = is_behind_skipped_orders(id);
-      if (!is_blocked || !fits_in_list) return liquidate_position(id, is_blocked);
-    }
+    if (!can_await_gain(id) || (!fits_in_list && !survives_any_step(id))) return liquidate_position(id);
     if (fits_in_list) {
       waiting_accounts_.push_back(id);
       waiting_cost_ += get_visit_cost(id);
@@ -61,19 +60,10 @@ void ReferenceModel::visit_account(AccountId id) {
 bool ReferenceModel::check_waiting_accounts() {
   const std::vector<Integer> next_step = plan_step();
   const std::size_t event_count = events_.size();
-  has_blocked_account_ = false;
   for (const AccountId id : waiting_accounts_) {
     while (get_equity(id) < get_maintenance_margin(id) && !can_await_gain(id, next_step)) {
-      Integer next_equity = get_equity(id);
-      for (const auto& [market, position] : accounts_[id.value].positions)
-        next_equity += position.size * (next_step[market.value] / kTickScale);
-      const bool is_blocked = is_behind_skipped_orders(id);
-      if (is_blocked && next_equity >= 0) {
-        has_blocked_account_ = true;
-        break;
-      }
       if (!has_budget()) return false;
-      liquidate_position(id, is_blocked);
+      liquidate_position(id);
     }
   }
   liquidation_budget_ -= waiting_cost_;
@@ -155,11 +145,7 @@ OrderInfo ReferenceModel::plan_liquidation(AccountId id) const {
   return taker;
 }
 
-bool ReferenceModel::is_behind_skipped_orders(AccountId id) {
-  return rules_version_ >= 6 && detach_pool_count_ == 0 && is_blocked(plan_liquidation(id));
-}
-
-void ReferenceModel::liquidate_position(AccountId id, bool ignores_book) {
+void ReferenceModel::liquidate_position(AccountId id) {
   AccountLiquidated event{{}, saturate_amount(get_equity(id)), saturate_amount(get_maintenance_margin(id))};
   if (rules_version_ >= 6) set_points(id, get_points(id));
   mark_all_orders(id);
@@ -175,8 +161,10 @@ void ReferenceModel::liquidate_position(AccountId id, bool ignores_book) {
   const MarketConfig& market = config_.markets[taker.market.value];
   const std::size_t first_event_index = events_.size();
   do {
-    if (is_blocked(taker) && !ignores_book) break;
-    if (!find_maker(taker)) {
+    if (is_blocked(taker) && step_delay_count_ < 2) {
+      step_delay_count_ += std::ranges::any_of(markets_, is_lagging) ? 1 : 0;
+      liquidation_budget_ = 0;
+    } else if (!find_maker(taker)) {
       deleverage_counterparty(taker, get_close_price(taker, -get_lot_gain(taker.market, -get_sign(taker.side))));
     } else {
       review_parties(taker, match_order(taker, {FillKind::liquidation, std::max(0, market.maker_fee_ppm)}).makers);

@@ -385,30 +385,32 @@ TEST_F(TriggerOrderTest, LiquidationBehindSkippedOrdersDelaysNoOtherMarketsMarkP
   EXPECT_EQ(get_market(1).mark_price, Price{99'900});
 }
 
-TEST_F(TriggerOrderTest, LiquidationWaitsBehindSkippedOrdersOnlyWhileItsEquityLasts) {
+TEST_F(TriggerOrderTest, EachLiquidationBehindSkippedOrdersDelaysTheMarkPricesForAtMostTwoBlocks) {
   SKIP_UNLESS_RULES_VERSION(6);
   constexpr std::uint32_t kAttacker = 2;
+  constexpr std::uint32_t kSecondTrader = 3;
   config_.limits.max_bulk_cancels_per_second = 1;
-  for (const std::uint32_t price : {94'400U, 88'000U}) {
-    start_with_dollars({10'100, 10'000'000, 50'000});
-    execute_trade(kTrader, kMaker);
-    set_oracle_price(95'000);
-    std::vector<Action> bids(100);
-    for (std::uint64_t id = 0; id < bids.size(); ++id) bids[id] = make_order(id, Side::buy, 94'480, 200);
-    add_request(kAttacker, bids);
-    ASSERT_THAT(list_rejections(execute_request(kMaker, {make_order(1, Side::buy, 94'390, kLots)})), IsEmpty());
-    execute_request(kAttacker, {ScheduleCancelAll{block_.time_ms + 250}});
-    block_.detach_pool_count = 4;
-    const std::vector<Fill> fills = select_events<Fill>(set_oracle_price(price));
-    EXPECT_EQ(get_market().mark_price, Price{price});
-    EXPECT_THAT(fills, testing::Each(testing::Field(&Fill::kind, FillKind::deleverage)));
-    EXPECT_EQ(fills.empty(), price == 94'400);
-    if (!fills.empty()) continue;
-    // No price changes, so only the blocked account causes these passes.
-    block_.detach_pool_count = 4;
-    EXPECT_THAT(select_events<Fill>(execute_block()), IsEmpty());
-    EXPECT_THAT(select_events<Fill>(execute_block()),
-                testing::ElementsAre(testing::Field(&Fill::kind, FillKind::liquidation)));
+  start_with_dollars({10'100, 10'000'000, 50'000, 10'200});
+  for (const std::uint32_t trader : {kTrader, kSecondTrader}) execute_trade(trader, kMaker);
+  execute_trade(kAttacker, kMaker, 1'000, 1);
+  set_oracle_price(95'000);
+  std::vector<Action> bids(100);
+  for (std::uint64_t id = 0; id < bids.size(); ++id) bids[id] = make_order(id, Side::buy, 94'480, 200);
+  ASSERT_THAT(list_rejections(execute_request(kAttacker, bids)), IsEmpty());
+  execute_request(kAttacker, {ScheduleCancelAll{block_.time_ms + 250}});
+  std::uint32_t other_price = kMarkPrice;
+  for (const std::uint32_t price : {94'600U, 94'500U}) {
+    block_.detach_pool_count = 0;
+    ASSERT_THAT(select_events<Fill>(set_oracle_price(price)), IsEmpty());
+    for (const bool is_delayed : {true, true, false}) {
+      --other_price;
+      add_oracle_prices({other_price, other_price}, 1);
+      block_.detach_pool_count = 0;
+      const std::vector<Fill> fills = select_events<Fill>(execute_block());
+      EXPECT_EQ(fills.empty(), is_delayed) << price;
+      EXPECT_THAT(fills, testing::Each(testing::Field(&Fill::kind, FillKind::deleverage)));
+      EXPECT_EQ(get_market(1).mark_price != Price{other_price}, is_delayed) << price;
+    }
   }
 }
 

@@ -5,7 +5,6 @@ from math import trunc
 
 from ..codec import Record
 from ..valuation import apply_rate
-from .book import DETACH_POOL_COUNT
 from .matching import DELEVERAGE, LIQUIDATION, Match
 from .prices import Prices
 from .state import (
@@ -35,6 +34,7 @@ EVENTS_PER_LIQUIDATION_STEP = 4
 CANCELS_PER_LIQUIDATION = 16
 SMALL_POSITION_FACTOR = 100
 MAX_PART_COUNT = 5
+MAX_STEP_DELAY_COUNT = 2
 ACCOUNTS_PER_SUM = 1024
 
 
@@ -51,8 +51,8 @@ class Liquidation(Triggers, Prices):
         self.shortfalls: list[Account] = []  # At the start of the pass, by descending pass_index.
         self.waiting_accounts: list[Account] = []
         self.waiting_cost = 0
-        self.was_last_step_partial = self.has_blocked_account = False
-        self.liquidation_count = 0
+        self.was_last_step_partial = False
+        self.liquidation_count = self.step_delay_count = 0
 
     def is_funding_due(self) -> bool:
         return not self.waiting_accounts and super().is_funding_due()
@@ -91,10 +91,8 @@ class Liquidation(Triggers, Prices):
         elif self.pass_cursor is None:
             return not self.is_funding_due() and (self.liquidate_waiting_accounts() or self.take_step())
         elif self.shortfalls and (account := self.shortfalls[-1]).pass_index == self.pass_cursor:
-            is_due = self.valuator.compute_surplus_bound(account) < 0 and not self.start_waiting(account)
-            is_blocked = is_due and self.is_behind_skipped_orders(account)
-            if is_due and not (is_blocked and self.try_list_account(account)):
-                self.liquidate_position(account, is_blocked)
+            if self.valuator.compute_surplus_bound(account) < 0 and not self.start_waiting(account):
+                self.liquidate_position(account)
             else:
                 self.pass_cursor = self.shortfalls.pop().pass_index + 1
                 self.unit_count -= self.visit_costs[account.pass_index]
@@ -121,45 +119,28 @@ class Liquidation(Triggers, Prices):
 
     def start_waiting(self, account: Account) -> bool:
         survives_any_step, is_solvent = self.compute_outlook(account)
-        return ((survives_any_step or is_solvent) and self.try_list_account(account)) or survives_any_step
-
-    def try_list_account(self, account: Account) -> bool:
         cost = self.visit_costs[account.pass_index]
-        if self.waiting_cost + cost > MAX_WAITING_COST:
-            return False
-        self.waiting_accounts.append(account)
-        self.waiting_cost += cost
-        return True
-
-    def is_behind_skipped_orders(self, account: Account) -> bool:
-        if self.rules_version < 6 or self.detach_counts[None] < DETACH_POOL_COUNT:
-            return False
-        taker = self.select_position(account, account.maintenance_margin - self.valuator.compute_equity(account))
-        return self.is_blocked(taker.market, taker.side, self.compute_close_price(taker, taker.market.get_tolerance()))
-
-    def survives_step(self, account: Account, moves: dict[int, int]) -> bool:
-        gain = sum(
-            entry.size * divide_truncated(moves.get(key, 0), TICK_SCALE) for key, entry in account.positions.items()
-        )
-        return self.valuator.compute_equity(account) + gain >= 0
+        if (survives_any_step or is_solvent) and self.waiting_cost + cost <= MAX_WAITING_COST:
+            self.waiting_accounts.append(account)
+            self.waiting_cost += cost
+            return True
+        return survives_any_step
 
     def can_wait_through_step(self, account: Account, moves: dict[int, int]) -> bool:
         survives_any_step, is_solvent = self.compute_outlook(account)
-        return survives_any_step or (is_solvent and self.survives_step(account, moves))
+        gain = sum(
+            entry.size * divide_truncated(moves.get(key, 0), TICK_SCALE) for key, entry in account.positions.items()
+        )
+        return survives_any_step or (is_solvent and self.valuator.compute_equity(account) + gain >= 0)
 
     def liquidate_waiting_accounts(self) -> bool:
         """Returns False if all of them can take the next step."""
         moves, event_count = self.plan_step() if self.waiting_accounts else {}, len(self.events)
-        self.has_blocked_account = False
         for account in self.waiting_accounts:
             while self.valuator.compute_surplus_bound(account) < 0 and not self.can_wait_through_step(account, moves):
-                is_blocked = self.is_behind_skipped_orders(account)
-                if is_blocked and self.survives_step(account, moves):
-                    self.has_blocked_account = True
-                    break
                 if self.get_remaining_units() <= 0:
                     return True
-                self.liquidate_position(account, is_blocked)
+                self.liquidate_position(account)
         self.unit_count -= self.waiting_cost
         return len(self.events) > event_count
 
@@ -187,8 +168,7 @@ class Liquidation(Triggers, Prices):
         """Returns False if every mark price equals its oracle price."""
         self.waiting_accounts, self.waiting_cost, self.was_last_step_partial = [], 0, False
         if not (moves := self.plan_step()):
-            if self.has_blocked_account:
-                self.start_pass()
+            self.step_delay_count = 0
             return False
         markets = [self.markets[index] for index in sorted(moves)]
         for market in markets:
@@ -219,7 +199,7 @@ class Liquidation(Triggers, Prices):
                 taker.open_quantity = part
         return taker
 
-    def liquidate_position(self, account: Account, ignores_book: bool) -> None:
+    def liquidate_position(self, account: Account) -> None:
         equity, margin = self.valuator.compute_equity(account), account.maintenance_margin
         if self.rules_version >= 6:
             self.set_points(account, self.compute_points(account))
@@ -234,7 +214,7 @@ class Liquidation(Triggers, Prices):
         self.unit_count += UNITS_PER_EVENT * count
         taker = self.select_position(account, margin - equity)
         first_event_index = len(self.events)
-        self.close_position(taker, ignores_book)
+        self.close_position(taker)
         self.charge_fees(taker, first_event_index)
         payment = max(0, -self.valuator.compute_equity(account))
         account.collateral += payment
@@ -258,24 +238,25 @@ class Liquidation(Triggers, Prices):
             self.insurance_fund += fee
             self.events[index] = (*event[:TAKER_FEE_INDEX], encode_amount(fee), *event[TAKER_FEE_INDEX + 1 :])
 
-    def compute_close_price(self, taker: Order, tolerance: int) -> int:
+    def close_position(self, taker: Order) -> None:
         market, sign = taker.market, SIGNS[taker.side]
         active_ms = self.previous_ms if market.reported_status == ACTIVE else market.last_active_ms
         increase_time_ms = taker.account.positions[market.index].increase_time_ms
         is_insured = active_ms - increase_time_ms > self.config["max_oracle_age_ms"]
-        cover = self.valuator.compute_equity(taker.account) + (max(0, self.insurance_fund) if is_insured else 0)
-        distance = min(tolerance - market.get_lot_gain(-sign), cover // taker.open_quantity)
-        return clamp_value(market.mark + sign * distance, 1, MAX_PRICE)
 
-    def close_position(self, taker: Order, ignores_book: bool) -> None:
-        market = taker.market
-        price = self.compute_close_price(taker, market.get_tolerance())
+        def get_close_price(distance: int) -> int:
+            cover = self.valuator.compute_equity(taker.account) + (max(0, self.insurance_fund) if is_insured else 0)
+            return clamp_value(market.mark + sign * min(distance, cover // taker.open_quantity), 1, MAX_PRICE)
+
+        gain = market.get_lot_gain(-sign)
+        price = get_close_price(market.get_tolerance() - gain)
         match = Match(taker, price, LIQUIDATION, max(0, market.config["maker_fee_ppm"]), 0)
         while True:
-            if self.is_blocked(market, taker.side, price) and not ignores_book:
-                return
-            if not (maker := self.find_maker(market, taker.side, price)):
-                self.deleverage_position(taker, self.compute_close_price(taker, 0))
+            if self.is_blocked(market, taker.side, price) and self.step_delay_count < MAX_STEP_DELAY_COUNT:
+                self.step_delay_count += any(other.mark != other.oracle for other in self.markets)
+                self.unit_count = 0
+            elif not (maker := self.find_maker(market, taker.side, price)):
+                self.deleverage_position(taker, get_close_price(-gain))
             else:
                 if reason := self.check_maker(match, maker):
                     self.cancel_maker(maker, reason)
