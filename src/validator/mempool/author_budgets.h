@@ -45,7 +45,7 @@ class AuthorBudgets {
   explicit AuthorBudgets(const ComponentContext& context);
   // Call it before any other function.
   void start_budgets(MonotonicTime now);
-  // For a validator whose key has been replaced. The reports of and about it stay.
+  // For a validator whose key the quorum has replaced. The reports of and about it stay.
   void reset_budgets(PeerIndex author, MonotonicTime now);
 
   // `arrival_time` is that of the batch.

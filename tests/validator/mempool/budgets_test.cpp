@@ -4,6 +4,7 @@
 
 #include "mempool/commit_usage_recorder.h"
 #include "mempool_fixture.h"
+#include "protocol/epoch_history.h"
 
 namespace furrow::mempool {
 namespace {
@@ -64,6 +65,21 @@ class BudgetsTest : public MempoolFixture {
 TEST_F(BudgetsTest, SendsNoReportWhileRequestsExecute) {
   commit_batches({receive_batch(make_batch(2))}, executed);
   EXPECT_THAT(take_reports(5s), IsEmpty());
+}
+
+TEST_F(BudgetsTest, OnlyTheQuorumsReplacementOfAKeyResetsItsBudgets) {
+  for (int count = 0; count < 20; ++count) commit_batches({receive_batch(make_batch(6, kLargeBatchBytes))}, ignored);
+  EpochHistory epochs{network.chain};
+  for (const std::optional<PeerIndex> sole_operator : {std::optional<PeerIndex>{6}, std::optional<PeerIndex>{}}) {
+    PublicKey key;
+    key.bytes[0] = sole_operator ? 1 : 2;
+    const Change change{.sole_operator = sole_operator, .operations = {UpdateValidator{.index = 6, .public_key = key}}};
+    const Block block{BlockContent{.height = {++height}, .epoch_end = EpochEnd{{change}}}};
+    const VoteData vote{.committed_header = ExecutionHeader{block->height, block.get_digest()}};
+    ASSERT_TRUE(epochs.add_certified_proof({block, {vote}}));
+    driver.deliver_message(EpochStarted{std::make_shared<const EpochHistory>(epochs)});
+    EXPECT_EQ(take_reports(5s)[6].status.warned_balance_bytes.has_value(), sole_operator.has_value());
+  }
 }
 
 TEST_F(BudgetsTest, ValidatorThatServesABatchInventedInItsNameIsNotCharged) {
