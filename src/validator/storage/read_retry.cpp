@@ -35,13 +35,25 @@ bool restore_segment(Catalog& catalog, const SegmentDescription& segment) {
   return true;
 }
 
-void discard_damaged_entries(Catalog& catalog, const SegmentDescription& archive, EntryKind kind, HeightRange range) {
+// Results are verified against the headers of any segment, because a power loss can keep an archived run and lose the
+// commit record after it.
+CatalogView select_copy(const Catalog& catalog, const SegmentDescription& archive, const IndexEntry& entry) {
   CatalogView view;
+  if (entry.kind == EntryKind::results) {
+    view = *catalog.get_view();
+    for (SegmentDescription segment : view.list_segments_with(entry.kind, entry.heights)) {
+      segment.remove_heights(entry.kind, {entry.heights});
+      view.set_segment(std::move(segment));
+    }
+  }
   view.set_segment(archive);
-  const History history = make_private_history(catalog, std::move(view));
+  return view;
+}
+
+void discard_damaged_entries(Catalog& catalog, const SegmentDescription& archive, EntryKind kind, HeightRange range) {
   for (const IndexEntry& entry : catalog.load_entries(archive).list_entries()) {
     if (entry.kind != kind || intersect_height_ranges({entry.heights}, range).empty() ||
-        history.is_readable(entry.kind, entry.heights))
+        make_private_history(catalog, select_copy(catalog, archive, entry)).is_readable(entry.kind, entry.heights))
       continue;
     catalog.discard_entry({archive.id.number, entry}, make_error("{} is damaged", format_segment_name(archive.id)));
   }

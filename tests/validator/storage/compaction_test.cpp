@@ -204,6 +204,32 @@ TEST_F(CompactionTest, PowerLossAtEveryOperationLosesNoBlockOrVote) {
   EXPECT_THAT(list_file_names(disk.copy_image(), ".archive"), Not(IsEmpty()));
 }
 
+// A power loss has kept the first run of an archive, and lost the commit record after it.
+TEST_F(CompactionTest, ArchivedRunWithoutItsCommitIsNoDamage) {
+  options.storage.min_compaction_gain_percent = 100;
+  chain.append_commits(40, {});
+  restart_node();
+  store_and_compact(chain.commits);
+  sim::SimulatedDisk::Image image = disk.copy_image();
+  options.storage.min_compaction_gain_percent = Options{}.min_compaction_gain_percent;
+  restart_node();
+  store_and_compact(chain.commits);
+  const std::string archive_name = list_file_names(disk.copy_image(), ".archive").at(0);
+  const auto reader = RecordReader::open(*disk.open_file_system(), archive_name, chain.network.chain.get_id());
+  const std::vector<ScannedRecord> records = (*reader)->scan_records()->records;
+  const auto commit = std::ranges::find(records, kRecordType<ArchivedCommit>, &ScannedRecord::type);
+  ASSERT_NE(commit, records.end());
+  image[archive_name] = disk.copy_image().at(archive_name);
+  image[archive_name].resize(commit->location.offset);
+
+  restart_from_image(image);
+  store_and_compact(chain.commits);
+  EXPECT_THAT(list_file_names(disk.copy_image(), ".log"), SizeIs(testing::Lt(list_file_names(image, ".log").size())));
+  EXPECT_EQ(find_difference(chain.list_blocks()), "");
+  const Catalog::View view = dynamic_cast<const History&>(*node->get_history()).get_view();
+  EXPECT_TRUE(std::ranges::none_of(view->list_segments(0), &SegmentDescription::is_damaged));
+}
+
 TEST_F(CompactionTest, RecycledSegmentNeverShowsItsOldRecords) {
   options.storage.segment_bytes = 12'000;
   chain.append_commits(70, {});
