@@ -14,4 +14,8 @@ No message is new. Peers of 0.5.0 serve a provisional link. They close a dial fr
 
 **Tests.** `test_missed_epochs.py`, and `LinkTest.AFollowerTakesOnlyEpochReportsFromAnUpstreamWithAnUnknownKey`. The follower is current 0.2 s after its start, and the validator votes after 2.3 s.
 
-**Cost.** One dial in 2 s from each moved validator to each higher one that is down. A follower whose upstreams have all moved, and a validator that knows none of its peers' keys, still need an `epochs_file`.
+**Cost.** One dial in 2 s from each moved validator to each higher one that is down. A validator that knows none of its peers' keys still needs an `epochs_file`.
+
+**The address of `peers.json`.** Once a change had set an upstream's address, only that one allowed a provisional link, because a replaced node may still run at the old one and would delay the other dials by 5 s each time.
+A follower that reaches its upstream only through `peers.json`, as on a private network, therefore never learned a rotation that it had missed. That address now allows a provisional link too, once in 30 s and again after each new epoch.
+The same lets a follower that has missed a move recover by an edit of `peers.json`; no protocol can tell it the new address. The test is `test_a_follower_learns_the_new_key_of_its_upstream[True]`.

@@ -7,11 +7,13 @@ constexpr const char* kUnfinishedFileName = "epochs.tmp";
 
 }  // namespace
 
-Result<EpochHistory> read_stored_epochs(FileSystem& file_system, const Chain& genesis_chain) {
+Result<EpochHistory> read_stored_epochs(FileSystem& file_system, const Chain& genesis_chain, bool* is_complete) {
   EpochHistory epochs{genesis_chain};
   const auto names = file_system.list_files();
   if (!names) return names.error();
-  if (std::ranges::count(*names, kEpochFileName) == 0) return epochs;
+  const bool has_file = std::ranges::count(*names, kEpochFileName) > 0;
+  if (is_complete != nullptr) *is_complete = !has_file;
+  if (!has_file) return epochs;
   std::optional<Error> read_error;
   const auto reader = RecordReader::open(file_system, kEpochFileName, genesis_chain.get_id(), &read_error);
   if (!reader) return reader.error();
@@ -23,8 +25,9 @@ Result<EpochHistory> read_stored_epochs(FileSystem& file_system, const Chain& ge
     const bool follows_damage =
         !scan->damaged_ranges.empty() && scan->damaged_ranges.front().begin < record.location.offset;
     auto proof = (*reader)->read_record<EpochProof>(record.location);
-    if (follows_damage || !proof || !epochs.add_certified_proof(*std::move(proof))) break;
+    if (follows_damage || !proof || !epochs.add_certified_proof(*std::move(proof))) return epochs;
   }
+  if (is_complete != nullptr) *is_complete = scan->damaged_ranges.empty() && scan->used_size <= scan->intact_size;
   return epochs;
 }
 

@@ -10,7 +10,9 @@ inline constexpr const char* kEpochFileName = "epochs";
 
 // Returns the epochs up to the first damaged proof, because peers supply the others again. It does not verify their
 // certificates. Fails only for a file of another chain or format version, or if the directory cannot be read.
-[[nodiscard]] Result<EpochHistory> read_stored_epochs(FileSystem& file_system, const Chain& genesis_chain);
+// `is_complete` receives whether nothing follows the returned proofs.
+[[nodiscard]] Result<EpochHistory> read_stored_epochs(FileSystem& file_system, const Chain& genesis_chain,
+                                                      bool* is_complete = nullptr);
 
 class EpochFileWriter {
  public:
