@@ -62,8 +62,10 @@ void EntryValidator::seal_due_batch(NextDeadline& deadline) {
   if (!sealer_.is_due(route_.is_inline(), deadline)) return;
   const MonotonicTime now = deadline.get_now();
   const OpenRequests::Entry& oldest = *requests_.find_oldest_unlisted();
-  if (route_.is_inline() && oldest.accept_time + view_.get_inline_timeout() <= now && !oldest.is_duplicate)
+  if (route_.is_inline() && oldest.accept_time + view_.get_inline_timeout() <= now && !oldest.is_duplicate) {
     window_.record_overdue_request(now);
+    route_.record_overdue_request(now);
+  }
   seal_batch(now);
 }
 

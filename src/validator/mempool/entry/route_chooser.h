@@ -17,8 +17,10 @@ class RouteChooser {
   void count_network_bytes(std::size_t size_bytes, MonotonicTime now) { total_rate_.add_count(size_bytes, now); }
   // For each proposal; `size_bytes` is that of its inline batch.
   void count_inline_bytes(std::size_t size_bytes, MonotonicTime now);
-  // During congestion, only broadcast batches queue without being sent twice.
-  void update_route(bool needs_broadcast, bool is_congested, Instant now);
+  // A request on the inline route was not listed in time, and is now broadcast.
+  void record_overdue_request(MonotonicTime now);
+  // During an overload, only broadcast batches queue without being sent twice.
+  void update_route(bool needs_broadcast, bool is_overloaded, Instant now);
 
   [[nodiscard]] bool is_inline() const { return is_inline_; }
   [[nodiscard]] bool is_major_sender(MonotonicTime now) const;
@@ -35,8 +37,9 @@ class RouteChooser {
   RateMeter own_rate_;
   RateMeter total_rate_;
   RateMeter proposal_rate_;
-  std::size_t full_proposal_count_ = 0;  // In a row.
-  MonotonicTime saturation_end_time_ = MonotonicTime::min();
+  std::optional<MonotonicTime> first_full_proposal_time_;  // Set while every later proposal was full too.
+  MonotonicTime overdue_time_ = MonotonicTime::min();      // When overdue requests were last sealed.
+  MonotonicTime broadcast_end_time_ = MonotonicTime::min();
   bool is_inline_ = false;
   Metric& inline_gauge_;
 };

@@ -99,6 +99,11 @@ Batch InlineCollector::merge_requests(const SelectPayload& request, const Digest
   return batch;
 }
 
+bool InlineCollector::has_senders(Term term) const {
+  return std::ranges::any_of(senders_,
+                             [&](const Sender& sender) { return sender.queue && sender.queue->term == term; });
+}
+
 std::vector<PeerIndex> InlineCollector::list_major_senders(Height height, const Batch& batch) const {
   const std::vector<PeerIndex>& senders = merged_senders_.at({height, batch.get_digest()});
   const auto max_minor_count =

@@ -27,6 +27,8 @@ class InlineCollector {
   // request is eligible. It reserves the senders' allowances.
   [[nodiscard]] Batch merge_requests(const SelectPayload& request, const DigestSet& listed_digests, BlockSpace limit,
                                      std::mt19937_64& generator, MonotonicTime now);
+  // Whether any validator has sent requests for `term`.
+  [[nodiscard]] bool has_senders(Term term) const;
   // PayloadSelected::major_senders for a result of merge_requests().
   [[nodiscard]] std::vector<PeerIndex> list_major_senders(Height height, const Batch& batch) const;
   // Charges the senders, if this validator merged `batch` for the block at `height`.
