@@ -53,8 +53,19 @@ class InlineRouteTest : public MempoolFixture {
     return decode_numbers(last_message.requests);
   }
 
+  void commit_overdue_request(std::uint64_t number) {
+    submit_number(number);
+    driver.advance_time(170ms);
+    commit_block(make_block(++counter, {take_sent<BatchMessage>().at(0).message.batch}));
+  }
+
   void receive_first_message(PeerIndex sender, const Numbers& numbers, std::size_t size_bytes = 100) {
     receive_message(sender, InlineRequests{{}, Hash{}, encode_requests(numbers, size_bytes)});
+  }
+  void receive_quorum_of_hints(const std::vector<Batch>& batches) {
+    AvailabilityHint hint;
+    for (const Batch& batch : batches) hint.digest_prefixes.push_back(batch.get_digest().get_prefix());
+    for (PeerIndex peer = 1; peer < 67; ++peer) receive_message(peer, hint);
   }
   PayloadSelected select_payload(std::uint64_t height, std::vector<Block> ancestors = {}) {
     driver.deliver_message(SelectPayload{{height}, {}, std::move(ancestors), kMebibyte});
@@ -163,7 +174,9 @@ TEST_F(InlineRouteTest, RouteFollowsTheLoadOfTheNetwork) {
   };
   EXPECT_TRUE(is_inline_at(20'000, 10ms));
   EXPECT_TRUE(is_inline_at(33'000, 10ms));
-  EXPECT_FALSE(is_inline_at(33'000, 20ms));
+  EXPECT_TRUE(is_inline_at(33'000, 20ms)) << "the upload takes 13 ms of that round";
+  EXPECT_FALSE(is_inline_at(45'000, 30ms));
+  EXPECT_FALSE(is_inline_at(33'000, 20ms)) << "the upload would add to that round";
   EXPECT_TRUE(is_inline_at(20'000, 10ms));
   EXPECT_FALSE(is_inline_at(120'000, 10ms));
   EXPECT_TRUE(is_inline_at(20'000, 10ms));
@@ -276,7 +289,9 @@ TEST_F(InlineRouteTest, BroadcastsPromptlyWhileItDoesNotSeeTheContentsOfBlocks) 
   const auto is_broadcast = [&] {
     submit_number(++counter);
     driver.advance_time(10ms);
-    return !take_sent<BatchMessage>().empty();
+    const bool is_sent = !take_sent<BatchMessage>().empty();
+    driver.advance_time(25ms);  // The rest of the spacing of small batches.
+    return is_sent;
   };
   schedule_proposal(1, 1);
   driver.deliver_message(SyncStatus{.is_syncing = true});
@@ -332,11 +347,14 @@ TEST_F(InlineRouteTest, BroadcastsAtOnceWhatWouldOverflowTheLeadersQueue) {
   EXPECT_FALSE(take_sent<RelayedBatch>().empty());
 }
 
-TEST_F(InlineRouteTest, BroadcastsAfterTwoFullInlineBatchesInARow) {
+TEST_F(InlineRouteTest, BroadcastsOnceInlineBatchesAreFullForLongerThanABurstExplains) {
   const Metric& is_inline = driver.metrics.get_gauge("mempool_inline_route", "");
-  receive_proposal(1, encode_requests({1}, 240'000));
-  EXPECT_EQ(is_inline.get(), 1);
-  receive_proposal(2, encode_requests({2}, 240'000));
+  for (const std::uint64_t height : {1, 2, 3}) {
+    receive_proposal(height, encode_requests({height}, 240'000));
+    EXPECT_EQ(is_inline.get(), 1);
+    driver.advance_time(35ms);
+  }
+  receive_proposal(4, encode_requests({4}, 240'000));
   EXPECT_EQ(is_inline.get(), 0);
   driver.advance_time(500ms);
   EXPECT_EQ(is_inline.get(), 1);
@@ -344,31 +362,69 @@ TEST_F(InlineRouteTest, BroadcastsAfterTwoFullInlineBatchesInARow) {
 
 TEST_F(InlineRouteTest, LeaderDropsTheRequestsThatASealedBatchRepeatsButNotLaterOnes) {
   receive_first_message(1, {1});
-  receive_batch(make_batch(1));
+  const Batch first_batch = receive_batch(make_batch(1));
   const Batch batch = make_batch(2);
   receive_message(2, InlineRequests{{}, batch.get_digest(), encode_requests({2})});
   receive_batch(batch);
+  receive_quorum_of_hints({first_batch, batch});
   EXPECT_EQ(select_numbers(1), Numbers{2});
 }
 
-TEST_F(InlineRouteTest, OverdueRequestEndsTheRouteForFourTargetDelays) {
+TEST_F(InlineRouteTest, InlineRequestsOnALocalNetworkWaitForNoBatchThatVotersMayLack) {
+  const Batch batch = receive_batch(make_batch(2));
+  EXPECT_EQ(select_payload(1).batches, list_references({batch}));
+  receive_first_message(1, {1});
+  EXPECT_EQ(select_payload(1).batches.size(), 1U);
+  EXPECT_EQ(select_numbers(1), Numbers{1});
+  receive_quorum_of_hints({batch});
+  EXPECT_EQ(select_payload(1).batches.size(), 2U);
+}
+
+TEST_F(InlineRouteTest, InlineRequestsMakeNoBatchWaitForHintsWhileTheLeaderBroadcasts) {
+  driver.deliver_message(SyncStatus{.is_syncing = true});
+  receive_batch(make_batch(2));
+  receive_first_message(1, {1});
+  EXPECT_EQ(select_payload(1).batches.size(), 2U);
+}
+
+TEST_F(InlineRouteTest, OneOverdueRequestEndsTheRouteOnlyUntilItsBatchIsListed) {
+  const Metric& is_inline = driver.metrics.get_gauge("mempool_inline_route", "");
   schedule_proposal(1, 1);
   submit_number(1);
   driver.advance_time(170ms);
-  commit_block(make_block(1, {take_sent<BatchMessage>().at(0).message.batch}));
-  const Metric& is_inline = driver.metrics.get_gauge("mempool_inline_route", "");
-  driver.advance_time(900ms);
+  const Batch batch = take_sent<BatchMessage>().at(0).message.batch;
+  submit_number(2);
   EXPECT_EQ(is_inline.get(), 0);
-  driver.advance_time(400ms);
+  driver.advance_time(40ms);
+  const Batch next_batch = take_sent<BatchMessage>().at(0).message.batch;
+  schedule_proposal(1, 2, {make_block(1, {batch})});
   EXPECT_EQ(is_inline.get(), 1);
+  take_sent<InlineRequests>();
+  submit_number(3);
+  EXPECT_EQ(collect_sent_numbers(1), Numbers{3});
+  EXPECT_EQ(last_message.previous_digest, next_batch.get_digest());
+}
+
+TEST_F(InlineRouteTest, RepeatedOverdueRequestsEndTheRouteForASecond) {
+  const Metric& is_inline = driver.metrics.get_gauge("mempool_inline_route", "");
+  schedule_proposal(1, 1);
+  commit_overdue_request(1);
+  driver.advance_time(1s);
+  commit_overdue_request(2);
+  EXPECT_EQ(is_inline.get(), 1);
+  for (const std::uint64_t number : {3, 4}) {
+    commit_overdue_request(number);
+    driver.advance_time(900ms);
+    EXPECT_EQ(is_inline.get(), 0);
+    driver.advance_time(400ms);
+    EXPECT_EQ(is_inline.get(), 1);
+  }
 }
 
 TEST_F(InlineRouteTest, DuplicateOfACommittedRequestIsBroadcastButDoesNotEndTheRoute) {
-  commit_block(receive_proposal(1, encode_requests({1})));
+  commit_block(receive_proposal(++counter, encode_requests({1, 2})));
   schedule_proposal(1, 2);
-  submit_number(1);
-  driver.advance_time(170ms);
-  commit_block(make_block(2, {take_sent<BatchMessage>().at(0).message.batch}));
+  for (const std::uint64_t number : {1, 2}) commit_overdue_request(number);
   EXPECT_EQ(driver.metrics.get_gauge("mempool_inline_route", "").get(), 1);
 }
 

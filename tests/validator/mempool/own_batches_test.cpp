@@ -155,12 +155,12 @@ class SealSpacingTest : public MempoolFixture {
   SealSpacingTest() : MempoolFixture{100, kDefaultMinBlockIntervalMs, kBroadcastOptions} {}
 
   // Submits a request every millisecond for a second.
-  std::size_t count_batches(Duration round_time = 5ms) {
+  std::size_t count_batches(Duration round_time = 5ms, std::size_t request_bytes = 100) {
     std::size_t batch_count = 0;
     for (int count = 0; count < 1000; ++count) {
       if (count * 1ms % round_time == Duration{})
         driver.deliver_message(ProposalScheduled{.height = {++counter}, .round_time = reported_round_time});
-      EXPECT_FALSE(submit_request(100, RequestPriority::oracle));
+      EXPECT_FALSE(submit_request(request_bytes, RequestPriority::oracle));
       driver.advance_time(1ms);
       for (const auto& sent : take_sent<BatchMessage>()) {
         ++batch_count;
@@ -174,10 +174,12 @@ class SealSpacingTest : public MempoolFixture {
 };
 
 TEST_F(SealSpacingTest, FollowsTheNumberOfValidatorsThatBroadcast) {
-  EXPECT_NEAR(count_batches(), 167, 2);
+  EXPECT_NEAR(count_batches(5ms, 1'000), 167, 2);
   for (PeerIndex author = 1; author < 100; ++author) receive_batch(make_batch(author));
-  EXPECT_NEAR(count_batches(), 29, 1);
+  EXPECT_NEAR(count_batches(5ms, 1'000), 29, 1);
 }
+
+TEST_F(SealSpacingTest, SmallBatchesWaitAsIfAllValidatorsBroadcast) { EXPECT_NEAR(count_batches(), 29, 1); }
 
 TEST_F(SealSpacingTest, SealsOnceInASlowRoundBeforeTheRoundTimeShowsIt) {
   for (PeerIndex author = 1; author < 100; ++author) receive_batch(make_batch(author));
