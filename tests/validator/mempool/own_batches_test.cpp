@@ -152,7 +152,9 @@ TEST_F(LongRoundTest, HintsEarlyEnoughForALeaderWhoseScheduleIsAhead) {
 
 class SealSpacingTest : public MempoolFixture {
  protected:
-  SealSpacingTest() : MempoolFixture{100, kDefaultMinBlockIntervalMs, kBroadcastOptions} {}
+  SealSpacingTest()
+      : MempoolFixture{100, kDefaultMinBlockIntervalMs, {.use_inline_route = false, .relay_threshold_bytes_per_s = 0}} {
+  }
 
   // Submits a request every millisecond for a second.
   std::size_t count_batches(Duration round_time = 5ms, std::size_t request_bytes = 100) {
@@ -180,6 +182,14 @@ TEST_F(SealSpacingTest, FollowsTheNumberOfValidatorsThatBroadcast) {
 }
 
 TEST_F(SealSpacingTest, SmallBatchesWaitAsIfAllValidatorsBroadcast) { EXPECT_NEAR(count_batches(), 29, 1); }
+
+TEST_F(SealSpacingTest, SealsLessOftenWhileProcessorsLengthenTheRounds) {
+  for (PeerIndex author = 1; author < 100; ++author) receive_batch(make_batch(author));
+  reported_round_time = 40ms;
+  EXPECT_NEAR(count_batches(40ms), 14, 1);
+  reported_round_time = 80ms;
+  EXPECT_NEAR(count_batches(80ms), 10, 1);
+}
 
 TEST_F(SealSpacingTest, SealsOnceInASlowRoundBeforeTheRoundTimeShowsIt) {
   for (PeerIndex author = 1; author < 100; ++author) receive_batch(make_batch(author));
