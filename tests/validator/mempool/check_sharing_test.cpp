@@ -10,6 +10,10 @@ using Mode = PrepareBatch::Mode;
 class CheckSharingTest : public MempoolFixture {
  protected:
   void report_heavy_load() { driver.deliver_message(BatchesChecked{.request_count = 1'000'000}); }
+  // Together with this validator, more than f then share checks.
+  void receive_claim_requests() {
+    for (const PeerIndex peer : {1, 2}) receive_message(peer, ClaimRequest{});
+  }
   std::vector<Mode> take_modes() {
     std::vector<Mode> modes;
     for (const auto& message : driver.take_messages<ExecutionInput, PrepareBatch>()) modes.push_back(message.mode);
@@ -54,10 +58,19 @@ TEST_F(CheckSharingTest, HeavyLoadAloneSharesNoChecksWithDistantPeers) {
 
 TEST_F(CheckSharingTest, ChecksOnlyAssignedBatchesUnderHeavyLoad) {
   report_heavy_load();
+  receive_claim_requests();
   for (PeerIndex first_checker = 0; first_checker < 7; ++first_checker)
     receive_batch(make_batch_with_first_checker(first_checker));
   EXPECT_EQ(take_modes(),
             (std::vector{Mode::check, Mode::defer, Mode::defer, Mode::defer, Mode::check, Mode::check, Mode::check}));
+}
+
+TEST_F(CheckSharingTest, ChecksNoBatchWhileAtMostFValidatorsShareChecks) {
+  report_heavy_load();
+  receive_message(1, ClaimRequest{});
+  for (PeerIndex first_checker = 0; first_checker < 7; ++first_checker)
+    receive_batch(make_batch_with_first_checker(first_checker));
+  EXPECT_EQ(take_modes(), std::vector(7, Mode::defer));
 }
 
 TEST_F(CheckSharingTest, TrustsOnlyMoreThanFDistinctClaimants) {
@@ -120,6 +133,23 @@ TEST_F(CheckSharingTest, FirstRequestForClaimsGetsThoseOfRecentChecks) {
   EXPECT_EQ(claims[0].message.digests, std::vector{Hash{{1}}});
 }
 
+TEST_F(CheckSharingTest, FirstRequestForClaimsGetsNoneForCommittedBatches) {
+  const Batch batch = receive_batch(make_batch(1));
+  driver.deliver_message(BatchesChecked{.valid_digests = {batch.get_digest()}});
+  commit_block(make_block(1, {batch}));
+  receive_message(3, ClaimRequest{});
+  EXPECT_TRUE(take_sent<ValidityClaim>().empty());
+}
+
+TEST_F(CheckSharingTest, ClaimsNoInlineBatch) {
+  receive_message(3, ClaimRequest{});
+  const Batch batch{BatchContent{.author = 1, .requests = encode(Bytes(100))}};
+  driver.deliver_message(FetchPayload{.block = make_block(1, {batch}), .inline_batches = {batch}});
+  driver.deliver_message(BatchesChecked{{batch.get_digest()}, 1});
+  driver.advance_time(100ms);
+  EXPECT_TRUE(take_sent<ValidityClaim>().empty());
+}
+
 TEST_F(CheckSharingTest, WaitsLongerForClaimsWhileOwnChecksAreSlow) {
   report_heavy_load();
   driver.deliver_message(BatchesChecked{.request_count = 1, .queued_bytes = 20'000});
@@ -149,6 +179,7 @@ TEST_F(CheckSharingTest, StallWithAFewQueuedRequestsDoesNotLengthenTheWait) {
 TEST_F(CheckSharingTest, ChecksMoreBatchesWhilePeersWithholdTheirClaims) {
   const auto find_first_mode = [&] {
     report_heavy_load();
+    receive_claim_requests();
     receive_batch(make_batch_with_first_checker(2));
     driver.advance_time(1s);
     return take_modes().at(0);

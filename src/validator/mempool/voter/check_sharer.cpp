@@ -81,7 +81,9 @@ void CheckSharer::prepare_batch(const Batch& batch, bool is_listed, MonotonicTim
   Claims& claims = claims_[batch.get_digest()];
   if (claims.deferred_batch) return;
   claims.creation_time = now;
-  claims.is_settled = is_assigned(batch.get_digest()) || deferred_bytes_ > view_.options.capacity_bytes;
+  // While at most f validators share checks, more than f honest ones check every batch, and this one need check none.
+  claims.is_settled =
+      (needs_shared_checks(now) && is_assigned(batch.get_digest())) || deferred_bytes_ > view_.options.capacity_bytes;
   if (claims.is_settled) return view_.context.outbox.send<ExecutionInput>(PrepareBatch{batch});
 
   view_.context.outbox.send<ExecutionInput>(PrepareBatch{batch, PrepareBatch::Mode::defer});
@@ -120,11 +122,13 @@ void CheckSharer::record_checks(const BatchesChecked& checked, MonotonicTime now
   const bool exceeds_threshold =
       load_.get_request_rate(now) > threshold && view_.links.get_quorum_round_trip() < kMinDistantRoundTrip;
   if (threshold > 0 && (exceeds_threshold || load_.is_above_limit(now))) sharing_end_time_ = now + kMinSharingPeriod;
-  for (const Hash& digest : checked.valid_digests) recent_valid_digests_.push_back(digest);
-  if (claim_requests_.empty()) return;
   if (unsent_claim_.digests.empty()) oldest_unsent_time_ = now;
   for (const Hash& digest : checked.valid_digests) {
-    if (unsent_claim_.digests.size() < ValidityClaim::kMaxCount) unsent_claim_.digests.push_back(digest);
+    // No validator defers the checks of an inline batch.
+    if (const Batch* const batch = view_.pool.find_batch(digest); batch != nullptr && is_inline_batch(*batch)) continue;
+    recent_valid_digests_.push_back(digest);
+    if (!claim_requests_.empty() && unsent_claim_.digests.size() < ValidityClaim::kMaxCount)
+      unsent_claim_.digests.push_back(digest);
   }
 }
 
@@ -155,10 +159,14 @@ void CheckSharer::forget_claims(PeerIndex peer) {
 
 void CheckSharer::record_claim_request(PeerIndex peer, MonotonicTime now) {
   const bool is_new = claim_requests_.insert_or_assign(peer, now + kMinSharingPeriod).second;
-  // A slower peer is about to defer batches that this validator has checked already.
-  if (is_new && !recent_valid_digests_.empty())
-    view_.context.outbox.send_to_peer(peer,
-                                      ValidityClaim{{recent_valid_digests_.begin(), recent_valid_digests_.end()}});
+  if (!is_new) return;
+  // A slower peer is about to defer batches that this validator has checked already. It gets this message from every
+  // validator, so committed batches are left out.
+  ValidityClaim claim;
+  for (const Hash& digest : recent_valid_digests_) {
+    if (!view_.pool.is_committed(digest)) claim.digests.push_back(digest);
+  }
+  if (!claim.digests.empty()) view_.context.outbox.send_to_peer(peer, std::move(claim));
 }
 
 void CheckSharer::handle_new_link(PeerIndex peer, MonotonicTime now) const {
