@@ -14,6 +14,7 @@ constexpr Duration kRampDuration = 1s;
 constexpr Duration kBurstDuration = 50ms;
 constexpr int kBurstPercent = 5;
 constexpr Duration kDrainTimeout = 10s;
+constexpr Duration kLongRoundDuration = 50ms;
 
 double to_milliseconds(Duration duration) { return std::chrono::duration<double, std::milli>{duration}.count(); }
 
@@ -67,7 +68,13 @@ class LatencyRun final : private HostObserver {
     start_cluster();
     if (simulator_.get_violation()) return {.violation = simulator_.get_violation()};
     submit_orders(scenario_.warmup_s * 1s, kWarmupLoadShare);
-    for (Host* host : slow_hosts_) host->set_slowdown(scenario_.slowdown_factor);
+    for (Host* host : slow_hosts_) {
+      if (scenario_.starvation) {
+        starve_host(simulator_, *host, *scenario_.starvation);
+      } else {
+        host->set_slowdown(scenario_.slowdown_factor);
+      }
+    }
     submit_orders(kRampDuration);
 
     const std::vector<Host*> honest_hosts = cluster_.list_honest_hosts();
@@ -76,11 +83,15 @@ class LatencyRun final : private HostObserver {
     const std::size_t initial_proposal_count = recorder_.get_proposal_count();
     received_message_count_ = 0;
     broadcast_request_count_ = 0;
+    liar_block_count_ = 0;
+    long_round_time_ = {};
     const std::vector<Order> orders = submit_orders(scenario_.duration_s * 1s);
+    const auto block_count = static_cast<double>(recorder_.get_proposal_count() - initial_proposal_count);
     LatencyReport report{
         .order_count = orders.size(),
-        .block_interval_ms = 1000.0 * scenario_.duration_s /
-                             static_cast<double>(recorder_.get_proposal_count() - initial_proposal_count),
+        .block_interval_ms = 1000.0 * scenario_.duration_s / block_count,
+        .long_round_percent = 100 * to_milliseconds(long_round_time_) / to_milliseconds(scenario_.duration_s * 1s),
+        .liar_block_percent = 100 * static_cast<double>(liar_block_count_) / block_count,
         .view_change_count = view_changes.get() - initial_view_change_count,
         .received_messages_per_s = static_cast<double>(received_message_count_) / scenario_.duration_s /
                                    static_cast<double>(honest_hosts.size()),
@@ -106,6 +117,18 @@ class LatencyRun final : private HostObserver {
     if (prepared != nullptr && !host.is_byzantine() && prepared->batch->author == host.get_validator() &&
         !is_inline_batch(prepared->batch) && own_batch_digests_.insert(prepared->batch.get_digest()).second)
       for_each_request(*prepared->batch, [&](ByteView) { ++broadcast_request_count_; });
+    if (const auto* proposed = find_message<GatewayInput, BlockProposed>(envelope)) record_block(*proposed->block);
+  }
+
+  void record_block(const BlockContent& block) {
+    if (block.height <= proposed_height_) return;
+    proposed_height_ = block.height;
+    liar_block_count_ += cluster_.get_host(block.proposer).is_byzantine() ? 1 : 0;
+    const Duration duration = simulator_.get_time() - std::exchange(proposal_time_, simulator_.get_time());
+    if (duration <= kLongRoundDuration) return;
+    long_round_time_ += duration;
+    simulator_.write_trace("a long round of {} ms precedes height {} of validator {}", duration / 1ms, block.height,
+                           block.proposer);
   }
 
   void start_cluster() {
@@ -221,6 +244,10 @@ class LatencyRun final : private HostObserver {
   std::size_t broadcast_request_count_ = 0;
   double due_request_count_ = 0;
   std::size_t received_message_count_ = 0;
+  std::size_t liar_block_count_ = 0;
+  Duration long_round_time_{};
+  Height proposed_height_;
+  MonotonicTime proposal_time_;
 };
 
 }  // namespace
@@ -233,10 +260,12 @@ std::string format_report(const LatencyReport& report) {
     stages += fmt::format(" {}={:.1f}", StageRecorder::kStageNames[stage], report.mean_stages_ms[stage]);
   return fmt::format(
       "p50={:.0f} p99={:.0f} max={:.0f} client_p50={:.0f} client_p99={:.0f} orders={} refused={} uncommitted={}{} "
-      "block_interval={:.1f} view_changes={} messages_per_s={:.0f} broadcast_percent={:.0f}{}",
+      "block_interval={:.1f} long_round_percent={:.1f} liar_block_percent={:.1f} "
+      "view_changes={} messages_per_s={:.0f} broadcast_percent={:.0f}{}",
       report.at_validator.p50, report.at_validator.p99, report.at_validator.max, report.at_client.p50,
       report.at_client.p99, report.order_count, report.refused_count, report.uncommitted_count, stages,
-      report.block_interval_ms, report.view_change_count, report.received_messages_per_s, 100 * report.broadcast_share,
+      report.block_interval_ms, report.long_round_percent, report.liar_block_percent, report.view_change_count,
+      report.received_messages_per_s, 100 * report.broadcast_share,
       report.violation ? "\nFAILED: " + *report.violation : "");
 }
 

@@ -2,6 +2,7 @@
 
 #include "sim/adversary.h"
 #include "sim/stage_recorder.h"
+#include "sim/starvation.h"
 #include "sim/test_networks.h"
 
 namespace furrow::sim {
@@ -37,7 +38,8 @@ struct LatencyScenario {
   // From the end of the warm-up, this many random honest validators are slower by `slowdown_factor`.
   std::size_t slow_host_count = 0;
   int slowdown_factor = 4;
-  bool spares_slow_hosts = false;  // They get no orders.
+  bool spares_slow_hosts = false;        // They get no orders.
+  std::optional<Starvation> starvation;  // It replaces the slowdown.
 
   // A change commits before the warm-up, so that the measurement is in epoch 1.
   bool starts_after_change = false;
@@ -65,6 +67,10 @@ struct LatencyReport {
   Percentiles at_client;
   std::array<double, StageRecorder::kStageNames.size()> mean_stages_ms{};
   double block_interval_ms = 0;
+  // The share of the time that lies between two proposals that are over 50 ms apart.
+  double long_round_percent = 0;
+  // The share of the blocks that liars proposed.
+  double liar_block_percent = 0;
   std::int64_t view_change_count = 0;
   // The mean at an honest validator.
   double received_messages_per_s = 0;
