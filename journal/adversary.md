@@ -106,6 +106,7 @@ that first left inside its QC after a bit had flipped on its disk.
 | `repeated_batches` | Lists one batch many times, or its own committed batches again |
 | `late_batches` | Gives a batch to the leader, and to the others 20 ms after the block that lists it |
 | `false_hand_overs` | Names a random successor for its own term or an accomplice's next one, and may hide a block and its QC from any successor; as a successor, proposes nothing |
+| `excluded_leaders` | Sends no consensus message to the honest leaders of the next three terms, and signs their terms over to itself |
 | `silence` | Stays connected and sends nothing |
 | `false_timeouts` | Suspects and times out every honest leader at once; tells starting validators that it may have opened any term |
 | `selective_votes` | Votes only for its accomplices' blocks, and broadcasts useless votes so as not to count as silent |

@@ -4,6 +4,7 @@ namespace furrow::liar {
 namespace {
 
 constexpr std::uint64_t kMaxEarlyChainLength = 4;
+constexpr std::uint64_t kExcludedTermCount = 3;
 
 }  // namespace
 
@@ -17,18 +18,60 @@ void RoundLiar::observe_envelope(const Envelope& envelope) {
       context_.should_lie(Behavior::repair_floods)) {
     send_repair_flood(*proposal);
   }
+  const auto* selection = std::get_if<SelectPayload>(std::get_if<MempoolInput>(&envelope));
+  if (selection != nullptr && schedule_.is_next_successor_height(selection->height) &&
+      context_.should_lie(Behavior::excluded_leaders)) {
+    claim_next_term(context_.chain.get_term(selection->height) + 1);
+  }
 }
 
-void RoundLiar::intercept_peer_message(Peers& peers, const PeerMessage& message) {
-  if (std::get_if<Vote>(std::get_if<ConsensusPeerMessage>(&message)) == nullptr ||
-      !context_.should_lie(Behavior::partial_votes)) {
-    return;
-  }
+void RoundLiar::intercept_peer_message(Peers& peers, PeerMessage& message) {
+  auto* const consensus_message = std::get_if<ConsensusPeerMessage>(&message);
+  const Vote* const vote = std::get_if<Vote>(consensus_message);
+  if (vote != nullptr) latest_vote_ = vote->data;
+  if (consensus_message != nullptr && context_.should_lie(Behavior::excluded_leaders))
+    exclude_next_leaders(peers, *consensus_message);
+  if (vote == nullptr || !context_.should_lie(Behavior::partial_votes)) return;
   // Those that get the vote can form a QC that the leader lacks.
   Peers recipients = context_.list_other_validators();
   if (peers.size() <= 2) std::erase_if(recipients, [&](PeerIndex peer) { return std::ranges::count(peers, peer) > 0; });
   context_.split_peers(recipients);
   peers = std::move(recipients);
+}
+
+// At most f of them, so that the others make a quorum.
+Peers RoundLiar::list_next_honest_leaders() const {
+  Peers leaders;
+  const Term current_term = context_.chain.get_term(latest_vote_.height + 1);
+  for (Term term = current_term + 1; term <= current_term + kExcludedTermCount; term = term + 1) {
+    const PeerIndex leader = schedule_.get_leader(context_.chain.get_first_height(term), latest_vote_);
+    if (!context_.is_accomplice(leader) && leaders.size() < context_.chain.get_max_faulty_count())
+      leaders.push_back(leader);
+  }
+  return leaders;
+}
+
+// Those leaders then sign no QC, and do not learn from the liars that their terms are near.
+void RoundLiar::exclude_next_leaders(Peers& peers, ConsensusPeerMessage& message) const {
+  if (std::holds_alternative<HandOver>(message)) return;
+  auto* const proposal = std::get_if<Proposal>(&message);
+  for (const PeerIndex leader : list_next_honest_leaders()) {
+    std::erase(peers, leader);
+    if (proposal != nullptr && leader < proposal->senders.size()) proposal->senders[leader] = context_.self;
+  }
+}
+
+// The honest code names this validator for `term` as soon as more than f honest validators sign that too.
+void RoundLiar::claim_next_term(Term term) const {
+  const Hash digest = hash_hand_over(context_.chain, term, context_.self);
+  const auto add_signature = [&](PeerIndex validator, const crypto::Signer& signer) {
+    const HandOver hand_over{term, context_.self, signer.sign_message(digest.get_view())};
+    context_.outbox.send<ConsensusInput>(FromPeer<ConsensusPeerMessage>{validator, hand_over});
+  };
+  add_signature(context_.self, context_.signer);
+  for (const auto& [validator, signer] : context_.options.accomplices) {
+    if (signer != nullptr) add_signature(validator, *signer);
+  }
 }
 
 // Each group of peers gets another chain of blocks. It starts on `parent`, or on a block that does not exist.

@@ -112,7 +112,7 @@ Adversary::Strategy Adversary::draw_strategy() {
                             Behavior::unavailable_payloads, Behavior::understated_sizes, Behavior::expensive_blocks,
                             Behavior::censored_batches, Behavior::withheld_proposals, Behavior::stretched_terms,
                             Behavior::late_certificates, Behavior::repeated_batches, Behavior::false_hand_overs,
-                            Behavior::early_proposals}));
+                            Behavior::early_proposals, Behavior::excluded_leaders}));
   }
   // Without the adversary's votes, an honest leader needs every honest vote.
   if (random.draw_chance(75))

@@ -41,6 +41,7 @@ struct Statistics {
   std::uint64_t byzantine_demotions = 0;
   std::uint64_t honest_demotions = 0;
   std::uint64_t hand_overs = 0;
+  std::uint64_t quorum_hand_overs = 0;
   std::uint64_t hand_over_suspensions = 0;
   std::uint64_t max_block_kib = 0;
   std::uint64_t max_heap_mib = 0;
@@ -49,7 +50,7 @@ struct Statistics {
                 rules_activations, hidden_certificates, executed_requests, refused_requests, invalid_signatures,
                 rejected_false_replies, fills, liquidations, funding_events, heals, max_resume_ms, byzantine_heals,
                 max_byzantine_resume_ms, stable_phases, max_order_gap_ms, max_order_latency_ms, byzantine_demotions,
-                honest_demotions, hand_overs, hand_over_suspensions, max_block_kib, max_heap_mib)
+                honest_demotions, hand_overs, quorum_hand_overs, hand_over_suspensions, max_block_kib, max_heap_mib)
 };
 
 inline void raise_maximum(std::uint64_t& maximum, std::uint64_t value) { maximum = std::max(maximum, value); }

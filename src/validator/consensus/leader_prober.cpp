@@ -1,0 +1,63 @@
+#include "consensus/leader_prober.h"
+
+namespace furrow::consensus {
+namespace {
+
+// Validators of release 0.5.0 answer no probe.
+constexpr RulesVersion kFirstProbeRulesVersion = 6;
+// By how many heights each precedes the term. The block that names a successor precedes it by 2.
+constexpr std::uint64_t kAnnouncementLeadHeightCount = 6;
+constexpr std::uint64_t kProbeLeadHeightCount = 4;
+
+}  // namespace
+
+void LeaderProber::handle_link_change(PeerIndex peer) {
+  if (!replica_.chain.is_validator(peer)) return;
+  is_reachable_[peer] = false;
+  for (Probe& probe : probes_) {
+    if (probe.leader == peer) probe = {};
+  }
+}
+
+bool LeaderProber::is_enabled() const {
+  return !replica_.distances.is_wide_area() && replica_.chain.get_epoch().rules_version >= kFirstProbeRulesVersion;
+}
+
+Term LeaderProber::get_announced_term() const {
+  return replica_.chain.get_term(replica_.get_next_proposal_height() + kAnnouncementLeadHeightCount);
+}
+
+bool LeaderProber::is_probed(const HandOver& hand_over) const {
+  const PeerIndex self = replica_.context.self;
+  // The same messages give the present leader the next term.
+  const bool is_predecessor =
+      hand_over.term == replica_.safety.get_current_term() + 1 && replica_.get_next_proposer() == self;
+  return hand_over.successor == self && !is_predecessor &&
+         hand_overs_.list_signatures(hand_over.term, self).size() == replica_.chain.get_max_faulty_count() + 1;
+}
+
+void LeaderProber::send_probe(MonotonicTime now) {
+  const Height height = replica_.get_next_proposal_height();
+  if (!is_enabled() || !replica_.options.use_hand_over || std::exchange(considered_height_, height) == height) return;
+  const Term term = replica_.chain.get_term(height + kProbeLeadHeightCount);
+  const PeerIndex leader = replica_.get_leader(replica_.chain.get_first_height(term));
+  Probe& probe = probes_[term.value % 2];
+  if (term == replica_.chain.get_term(height) || (probe.term == term && probe.leader == leader) ||
+      leader == replica_.context.self || !is_reachable_[leader] ||
+      hand_overs_.find_hand_over(leader, term) != nullptr) {
+    return;
+  }
+  probe = {term, leader, now};
+  replica_.context.outbox.send_to_peer(leader, replica_.safety.sign_hand_over(term, leader));
+}
+
+std::optional<MonotonicTime> LeaderProber::find_probe_time(Term term, PeerIndex leader) const {
+  const Probe& probe = probes_[term.value % 2];
+  if (probe.term != term || probe.leader != leader || term == Term{} ||
+      hand_overs_.find_hand_over(leader, term) != nullptr) {
+    return std::nullopt;
+  }
+  return probe.time;
+}
+
+}  // namespace furrow::consensus

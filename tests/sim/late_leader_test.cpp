@@ -1,0 +1,71 @@
+// Leaders whose machines lack processor time, and liars that make honest leaders look like those.
+
+#include "sim/latency_scenario.h"
+#include "sim/running_cluster.h"
+
+namespace furrow::sim {
+namespace {
+
+class StarvedLeaderTest : public testing::TestWithParam<Starvation> {};
+
+TEST_P(StarvedLeaderTest, LongRoundsTakeUnderOnePercentOfTheTime) {
+  set_log_level(LogLevel::off);
+  const LatencyReport report = measure_latency({.network = TestNetwork::one_site,
+                                                .validator_count = 16,
+                                                .burst_factor = 1,
+                                                .request_weight = 100,
+                                                .slow_host_count = 2,
+                                                .spares_slow_hosts = true,
+                                                .starvation = GetParam(),
+                                                .warmup_s = 2,
+                                                .duration_s = 8});
+  fmt::print("{}\n", format_report(report));
+  EXPECT_EQ(report.violation, std::nullopt);
+  EXPECT_LT(report.long_round_percent, 1);
+  EXPECT_LE(report.at_validator.p99, 2 * report.at_validator.p50);
+}
+
+INSTANTIATE_TEST_SUITE_P(Patterns, StarvedLeaderTest,
+                         testing::Values(Starvation::quota, Starvation::backlog, Starvation::lag, Starvation::steal));
+
+ClusterOptions make_local_options() {
+  return {.validator_count = 10,
+          .sync_latency = 1ms,
+          .validator = {.storage = {.max_prezeroed_bytes_per_s = 0}},
+          .links = {.site_round_trips = {{3ms}}, .jitter = 500us, .bandwidth_bytes_per_s = 125'000'000},
+          .costs = kFastMachineCosts};
+}
+
+// The demotion checker fails the test if a quorum takes an honest leader's term.
+TEST(LateLeaderTest, LiarsThatHideTheChainFromTheNextLeadersTakeNoTerm) {
+  RunningCluster run{make_local_options(), 1, 5ms, {2, 5, 8}};
+  run.simulator.run_for(1s);
+  run.cluster.get_demotion_checker().start_checking();
+  run.adversary.set_strategy({liar::Behavior::excluded_leaders});
+  std::size_t probe_count = 0;
+  run.cluster.get_network().set_filter([&](HostIndex, HostIndex receiver, const PeerMessage& message) {
+    const auto* hand_over = find_message<ConsensusPeerMessage, HandOver>(message);
+    probe_count += hand_over != nullptr && hand_over->successor == receiver ? 1 : 0;
+    return true;
+  });
+  run.simulator.run_for(6s);
+  EXPECT_GT(probe_count, 100U);
+}
+
+// The predecessors never get the signatures, so only a view change can end such a term.
+TEST(LateLeaderTest, ALeaderThatAnswersNoProbeIsTimedOutWithin150Ms) {
+  RunningCluster run{make_local_options(), 1, 2ms};
+  run.simulator.run_for(1s);
+  constexpr HostIndex kLateHost = 9;
+  run.cluster.get_network().set_filter([&](HostIndex sender, HostIndex receiver, const PeerMessage& message) {
+    if (find_message<ConsensusPeerMessage, HandOver>(message) != nullptr)
+      return sender != kLateHost && receiver == kLateHost;
+    return sender != kLateHost || find_message<ConsensusPeerMessage, Proposal>(message) == nullptr;
+  });
+  const ConsensusStatus& status = run.cluster.get_host(0).get_view().consensus;
+  ASSERT_TRUE(run.simulator.run_until([&] { return status.leader == kLateHost; }, 5s));
+  EXPECT_TRUE(run.simulator.run_until([&] { return status.leader != kLateHost; }, 150ms));
+}
+
+}  // namespace
+}  // namespace furrow::sim
