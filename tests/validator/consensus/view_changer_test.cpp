@@ -224,6 +224,25 @@ TEST_F(ConsensusTest, ALeaderThatLacksTheChainTimesOutAtOnce) {
   EXPECT_EQ(get_count("consensus_timeouts_total", "far_behind"), 1);
 }
 
+using MisbehavingLeaderTest = ConsensusTest;
+
+TEST_F(MisbehavingLeaderTest, IsSuspectedAtOnceInItsRepeatedTerm) {
+  enter_first_voting_term();
+  const PeerIndex equivocator = leader;
+  propose_block(9);
+  propose_block(9, {}, 1);
+  for (const PeerIndex voter : list_voters()) receive_message(voter, Suspicion{{9}});
+  ASSERT_EQ(count_timeouts_after(0ms), 1U);
+  take_sent<Suspicion>();
+  open_term(3);
+  receive_message(leader, certificates);
+  EXPECT_EQ(count_suspicions_after(0ms), 0U);
+  open_term(9);
+  ASSERT_EQ(leader, equivocator);
+  receive_message(leader, certificates);
+  EXPECT_EQ(get_count("consensus_suspicions_total", "leader_misbehaved"), 1);
+}
+
 TEST_F(ConsensusTest, FollowsTheTimeoutOfTheLeader) {
   enter_first_voting_term();
   receive_message(leader, Timeout{{2}, certificates});
