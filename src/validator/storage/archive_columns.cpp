@@ -6,8 +6,8 @@
 namespace furrow::storage {
 namespace {
 
-// See journal/disk-writes.md.
-constexpr int kCompressionLevel = 3;
+// See journal/background-work.md.
+constexpr int kCompressionLevel = 2;
 
 template <typename T>
 T read_next(Reader& reader) {

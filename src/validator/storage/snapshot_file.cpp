@@ -77,7 +77,7 @@ Result<SnapshotFileWriter> SnapshotFileWriter::create(const DataDirectory& direc
 }
 
 Result<std::uint64_t> SnapshotFileWriter::append_chunk(ByteView bytes, std::optional<std::uint32_t> base_index) {
-  constexpr int kChunkCompressionLevel = 1;  // See journal/disk-writes.md.
+  constexpr int kChunkCompressionLevel = -1;  // See journal/background-work.md.
   base_indexes_.push_back(base_index);
   const RecordLocation location =
       records_.append_record(CompressedSnapshotChunk{compress_bytes(bytes, kChunkCompressionLevel)});
