@@ -33,7 +33,9 @@ PeerLocator::PeerLocator(Address address, const NameResolver& resolver)
 std::optional<tcp::endpoint> PeerLocator::select_endpoint() {
   if (const auto endpoint = parse_endpoint(get_address())) return endpoint;
   const std::lock_guard lock{lookup_->mutex};
-  if (!std::exchange(lookup_->is_running, true)) std::thread{&Lookup::update_endpoints, lookup_}.detach();
+  lookup_->is_requested = true;
+  lookup_->requested.notify_one();
+  if (!std::exchange(lookup_->has_thread, true)) std::thread{&Lookup::run_lookups, lookup_}.detach();
   const std::vector<tcp::endpoint>& endpoints = lookup_->endpoints;
   if (endpoints.empty()) return std::nullopt;
   const bool repeats_working =
@@ -46,16 +48,28 @@ void PeerLocator::record_success(const tcp::endpoint& endpoint) {
   attempt_count_ = 0;
 }
 
-void PeerLocator::Lookup::update_endpoints() {
+// The exit of a thread interrupts every core that runs the process, so one thread serves all redials of a peer.
+void PeerLocator::Lookup::run_lookups() {
+  constexpr std::chrono::seconds kIdleTimeout{3};
+  std::unique_lock lock{mutex};
+  while (requested.wait_for(lock, kIdleTimeout, [this] { return is_requested; })) {
+    lock.unlock();
+    std::vector<tcp::endpoint> resolved_endpoints = resolve_endpoints();
+    lock.lock();
+    if (!resolved_endpoints.empty()) endpoints = std::move(resolved_endpoints);
+    is_requested = false;
+  }
+  has_thread = false;
+}
+
+std::vector<tcp::endpoint> PeerLocator::Lookup::resolve_endpoints() const {
   std::vector<tcp::endpoint> resolved_endpoints;
   for (const Address& resolved : resolver(address)) {
     if (const auto endpoint = parse_endpoint(resolved)) resolved_endpoints.push_back(*endpoint);
   }
   // A name server that rotates its answer could otherwise make every attempt select the same address.
   std::ranges::sort(resolved_endpoints);
-  const std::lock_guard lock{mutex};
-  if (!resolved_endpoints.empty()) endpoints = std::move(resolved_endpoints);
-  is_running = false;
+  return resolved_endpoints;
 }
 
 }  // namespace furrow::network

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <mutex>
 
 #include "network/event_loop.h"
@@ -28,9 +29,12 @@ class PeerLocator {
     NameResolver resolver;
     std::mutex mutex;
     std::vector<asio::ip::tcp::endpoint> endpoints;
-    bool is_running = false;
+    std::condition_variable requested;
+    bool is_requested = false;  // Until the lookup has finished.
+    bool has_thread = false;
 
-    void update_endpoints();
+    void run_lookups();
+    [[nodiscard]] std::vector<asio::ip::tcp::endpoint> resolve_endpoints() const;
   };
 
   std::shared_ptr<Lookup> lookup_;
