@@ -69,6 +69,18 @@ void LogCompactor::allow_segments_below(SegmentNumber first_live_segment, Monoto
   first_live_segment_ = log_growth_.is_in_debt(now) ? next_segment_ : first_live_segment;
 }
 
+bool LogCompactor::can_fall_behind() const {
+  // The backlog is at most an eighth of the retained history, and leaves this much space to the log.
+  constexpr std::uint64_t kMinRetentionRatio = 8;
+  constexpr std::uint64_t kMinFreeSegmentCount = 16;
+  const SegmentNumber backlog_count = first_live_segment_ - std::min(first_live_segment_, next_segment_) + 1;
+  return backlog_count <= kMaxPostponedSegmentCount &&
+         (options_.retention_bytes == 0 ||
+          backlog_count <= options_.retention_bytes / options_.segment_bytes / kMinRetentionRatio) &&
+         has_space_for(*catalog_.get_directory().file_system, options_,
+                       options_.nearly_full_free_bytes + kMinFreeSegmentCount * options_.segment_bytes);
+}
+
 Result<std::uint64_t> LogCompactor::run_step() {
   step_read_bytes_ = 0;
   if (!job_) {

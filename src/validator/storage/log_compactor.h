@@ -19,12 +19,16 @@ class LogCompactor {
   // better, but a proof carries the header of every later block in its run, and a read decodes all of it.
   static constexpr std::size_t kRunTargetBlocks = 64;
   static constexpr std::size_t kRunTargetBytes = 5 * kMebibyte / 4;
+  // Compaction may fall behind by this many segment numbers, of which a log segment and its results take two.
+  static constexpr SegmentNumber kMaxPostponedSegmentCount = 128;
 
   LogCompactor(const History& history, const Options& options, MetricRegistry& metrics);
 
   // Call it about once a second. No future commit refers to a log segment below `first_live_segment`.
   void allow_segments_below(SegmentNumber first_live_segment, MonotonicTime now);
   [[nodiscard]] bool has_work() const { return job_ || next_segment_ < first_live_segment_; }
+  // Whether the disk and Options::retention_bytes leave room for a longer backlog.
+  [[nodiscard]] bool can_fall_behind() const;
   // Requires has_work(). Returns the bytes read. It fails only if a write does: an unreadable segment is kept as it is.
   [[nodiscard]] Result<std::uint64_t> run_step();
   // Seals the open archive, if any, which otherwise stays open until it is full. It abandons the segment being

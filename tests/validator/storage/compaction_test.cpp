@@ -166,6 +166,52 @@ TEST_F(CompactionTest, RestartResumesALongBacklog) {
   EXPECT_THAT(list_file_names(disk.copy_image(), ".log"), SizeIs(1));
 }
 
+class ContendedCompactionTest : public CompactionTest {
+ protected:
+  // Starts a node with a backlog, and returns the number of its log segments 3 s later.
+  std::size_t compact_backlog(std::size_t commit_count) {
+    chain.append_commits(commit_count, {});
+    options.storage.min_compaction_gain_percent = 100;
+    restart_node();
+    store_commits(chain.commits);
+    options.storage.min_compaction_gain_percent = 10;
+    options.storage.compaction_bytes_per_s = 2'000'000;
+    options.storage.is_cpu_contended = [this] { return is_contended_; };
+    restart_node();
+    node->process_message<StorageInput>(chain.commits.back());
+    return run_and_count_segments(3s);
+  }
+
+  std::size_t run_and_count_segments(Duration duration) {
+    node->run_for(duration);
+    return list_file_names(disk.copy_image(), ".log").size();
+  }
+
+  bool is_contended_ = true;
+};
+
+TEST_F(ContendedCompactionTest, SlowsDownButFinishes) {
+  EXPECT_GT(compact_backlog(200), 10U);
+  EXPECT_EQ(run_and_count_segments(60s), 1U);
+}
+
+TEST_F(ContendedCompactionTest, CatchesUpAfterTheContention) {
+  EXPECT_GT(compact_backlog(200), 10U);
+  is_contended_ = false;
+  EXPECT_EQ(run_and_count_segments(2s), 1U);
+}
+
+TEST_F(ContendedCompactionTest, LimitsItsBacklog) {
+  const std::size_t count = compact_backlog(1'000);
+  EXPECT_GT(count, 10U);
+  EXPECT_LE(count, LogCompactor::kMaxPostponedSegmentCount / 2 + 2);
+}
+
+TEST_F(ContendedCompactionTest, KeepsItsRateOnANearlyFullDisk) {
+  disk.set_capacity(options.storage.nearly_full_free_bytes + 64 * kMebibyte);
+  EXPECT_EQ(compact_backlog(200), 1U);
+}
+
 TEST_F(CompactionTest, ResultsReportTheSizeOfARunUnlessItIsCached) {
   chain.append_varied_commits(40);
   restart_node();

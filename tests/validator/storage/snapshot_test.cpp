@@ -104,6 +104,23 @@ TEST(SnapshotScheduleTest, ByteLimitIsCheckedOncePerPeriodAtThePhase) {
   EXPECT_THAT(start_times_s, ::testing::ElementsAre(45, 65, 85));
 }
 
+TEST(SnapshotScheduleTest, ContentionMakesSnapshotsRarerButDoesNotStopThem) {
+  const auto list_start_times = [](std::uint32_t actions_per_s) {
+    std::uint64_t time_s = 1;
+    SnapshotSchedule schedule{{.is_cpu_contended = [&] { return time_s < 52; }}, 0, {}};
+    std::vector<std::uint64_t> start_times_s;
+    for (; time_s <= 60; ++time_s) {
+      schedule.count_block({.batches = {{.size_bytes = 120 * actions_per_s, .action_count = actions_per_s}}});
+      if (!schedule.try_start_snapshot({time_s}, MonotonicTime{std::chrono::seconds{time_s} + 1ms})) continue;
+      start_times_s.push_back(time_s);
+      schedule.finish_snapshot({Height{time_s}, true});
+    }
+    return start_times_s;
+  };
+  EXPECT_THAT(list_start_times(20'000), ::testing::ElementsAre(5, 25, 45, 55, 60));
+  EXPECT_THAT(list_start_times(100'000), ::testing::ElementsAre(4, 20, 36, 52, 55, 59, 60));
+}
+
 // The start time of each snapshot and whether it is a delta, under a load that is heavy from 10 s to 20 s.
 std::vector<std::pair<int, bool>> list_snapshot_starts(int full_duration_s) {
   SnapshotSchedule schedule{{}, 0, {}};
