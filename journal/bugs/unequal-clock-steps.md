@@ -73,3 +73,22 @@ That is the first rule under "Rejected" above. A clock reading on disk would sep
 **An undone step of at most 8 s leaves block time ahead** (`AnUndoneStepBelowTheThresholdLeavesBlockTimeAhead`). Up to 2 s is the permitted skew, by which any leader can advance block time.
 From 2 to 8 s it is a trade, not a proof. An undone step expires 3 s orders once, for at most 5 s. Ignoring it would instead extend every order's lifetime by the step for 300 s after each lasting correction of that size, which is the
 commoner fault, and would extend the previous case to those steps.
+
+### Their bounds
+
+The expected failures accept any worsening, so `ClockTest` also asserts these. The timeout is `consensus.clock_step_timeout_s`.
+
+| Case | Bound | Test |
+|---|---|---|
+| A lasting correction | Blocks commit throughout, and orders within 5 s of the timeout | `BlocksContinueAfterALargeCorrectionOfAllClocksAndOrdersCommitAtItsTimeout` |
+| Restarts during a step | Orders commit within 5 s of the timeout, or of the step's undoing | `AHaltAfterRestartsDuringAStepEndsAtItsTimeoutOrWhenItIsUndone` |
+| An undone small step | Orders commit again after the step minus their lifetime, plus 1 ms for each block meanwhile: 5.5 s at most | `AnUndoneStepBelowTheThresholdExpiresOrdersOnlyForItsExcessOverTheirLifetime` |
+
+A second look at all three rejected these, without building them:
+
+| Rule | Why not |
+|---|---|
+| Ignore a step only for as long as its size | It has the least worst-case outage, twice the step. But a step of 20 s that is undone after a minute would move the chain's time, and a correction of 20 s would still exceed 5 s. |
+| Ignore a step of 2 to 8 s for a few seconds | It passes the tests' undoing after 1 or 3 s, and no later one. Each lasting correction would make state proofs too old meanwhile, and restarts in that time would halt the chain. |
+| The one validator that sees the step gives way once the chain halts | A paused validator looks like a silent one, so an undone step would move the chain's time although no quorum has restarted. |
+| Store the offset between the system clock and `CLOCK_BOOTTIME`, with the boot id | It helps only restarts without a reboot. It also takes away the operators' remedy for a lasting correction, which is to restart a quorum. |

@@ -252,5 +252,51 @@ TEST(ClockTest, AnUndoneStepBelowTheThresholdLeavesBlockTimeAhead) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(clients.find_height(request_id)), "find_height");
 }
 
+// The bounds of those three. journal/bugs/unequal-clock-steps.md has the arguments.
+
+TEST(ClockTest, BlocksContinueAfterALargeCorrectionOfAllClocksAndOrdersCommitAtItsTimeout) {
+  for (const Duration step : {20s, 3'600s}) {
+    SCOPED_TRACE(step.count());
+    RunningCluster run{{.validator = {.consensus = {.clock_step_timeout_s = 30}}}};
+    const MonotonicTime end_time = run.simulator.get_time() + 30s;
+    run.cluster.get_clients().set_request_lifetime(kShortRequestLifetime);
+    set_clock_offsets(run, step);
+    while (run.simulator.get_time() < end_time && !HasFailure()) expect_new_blocks(run);
+    run.cluster.expect_new_commit({&run.cluster.get_host(0)});
+  }
+}
+
+TEST(ClockTest, AHaltAfterRestartsDuringAStepEndsAtItsTimeoutOrWhenItIsUndone) {
+  for (const bool is_undone : {false, true}) {
+    SCOPED_TRACE(is_undone);
+    RunningCluster run{{.validator = {.consensus = {.clock_step_timeout_s = 30}}}, 1, 100ms, {2}};
+    run.adversary.set_strategy({liar::Behavior::silence});
+    const MonotonicTime end_time = run.simulator.get_time() + (is_undone ? 15s : 30s);
+    set_clock_offsets(run, 10s);
+    run.cluster.get_host(1).crash_process();
+    restart_hosts(run, 2);
+    run.simulator.run_for(end_time - run.simulator.get_time());
+    if (is_undone) set_clock_offsets(run, 0s);
+    run.cluster.expect_new_commit({&run.cluster.get_host(0)});
+  }
+}
+
+TEST(ClockTest, AnUndoneStepBelowTheThresholdExpiresOrdersOnlyForItsExcessOverTheirLifetime) {
+  for (const Duration step : {2'500ms, 5'000ms, 7'500ms, 7'990ms}) {
+    SCOPED_TRACE(step.count());
+    RunningCluster run;
+    Clients& clients = run.cluster.get_clients();
+    clients.set_request_lifetime(kShortRequestLifetime);
+    set_clock_offsets(run, step);
+    run.simulator.run_for(3s);
+    set_clock_offsets(run, 0s);
+    // Each block adds 1 ms meanwhile.
+    run.simulator.run_for(std::max<Duration>(step - kShortRequestLifetime, 0s) + 500ms);
+    const RequestId request_id = clients.submit_probe_order(run.cluster.get_host(0));
+    run.simulator.run_for(1s);
+    EXPECT_TRUE(clients.find_height(request_id));
+  }
+}
+
 }  // namespace
 }  // namespace furrow::sim
