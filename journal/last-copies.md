@@ -36,7 +36,20 @@ It also counted a validator that prunes as a holder, so replacing the only *arch
 The cost: where all others prune, the archive's key is replaced only after another validator has copied its history, or after it has set a limit or disconnected. The claim is not verified, so a faulty validator can delay its own replacement
 there, until another validator runs without limits. Verifying it would not help, because a faulty validator can really hold the last copy.
 
-Three limits remain. A faulty leader, or one of 0.5.0, can propose a signed change early. A validator of 0.5.0, or a faulty one, counts as an archive whatever it retains. And no node can keep an operator from
+### Leaders that do not wait
+
+A faulty leader, or one of 0.5.0, could [propose a signed change early](bugs/early-replacement-retired-last-holders.md), so voters check too.
+
+| A voter refuses | Verdict |
+|---|---|
+| Whatever it would not propose | One backfilling validator and f that withhold their votes, or one false claim to be an archive, would get every honest leader demoted while the change waits |
+| The same, and leaders pause after a failed proposal | A faulty leader could then delay its own replacement by failing such proposals |
+| **A change that replaces a holder and leaves at most f others** | Chosen. It is exactly the case in which no honest copy may remain |
+
+An honest leader proposes only while at most f honest validators lack the history, and a refusal needs 2f + 1 − k validators that show a gap or are disconnected, where k is the number of replaced keys. So faulty validators need f + 1 − k
+honest ones without the history, 23 of 100, to cost an honest leader its term. No rule avoids that: with four validators, a backfilling one sees the same if the leader is faulty and the second gap is real, or if the leader is honest and that gap is a lie.
+
+Three limits remain. A faulty leader can replace the last archive early, because a voter cannot verify who the archives are. A validator of 0.5.0, or a faulty one, counts as an archive whatever it retains. And no node can keep an operator from
 erasing its disk. The documented steps cover all three.
 
 ## Damaged results

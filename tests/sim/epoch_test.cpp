@@ -156,6 +156,23 @@ TEST_F(BoundaryRuleTest, RefusesAClosingBlockAfterAViewChange) {
   extend_chain(open_term({5}, parent_qc));
 }
 
+class HistoryRuleTest : public BoundaryRuleTest {
+ protected:
+  // A peer that asks for a snapshot does not hold the history.
+  bool is_replacement_accepted(std::size_t peer_index, const std::vector<std::size_t>& indexes_without_history) {
+    for (const std::size_t index : indexes_without_history) send_message(index, SyncPeerMessage{SnapshotQuery{}});
+    const auto validator = static_cast<PeerIndex>(peer_index + (peer_index >= get_subject().get_validator() ? 1 : 0));
+    const EpochEnd epoch_end{operators.sign_key_change(validator, false)};
+    return find_vote(propose_closing_block({parent_qc}, epoch_end)).has_value();
+  }
+};
+
+TEST_F(HistoryRuleTest, RefusesToReplaceOneOfTheLastTwoHolders) { EXPECT_FALSE(is_replacement_accepted(2, {0, 1})); }
+
+TEST_F(HistoryRuleTest, ReplacesAValidatorThatIsNoHolder) { EXPECT_TRUE(is_replacement_accepted(1, {0, 1})); }
+
+TEST_F(HistoryRuleTest, FaultyValidatorsAloneCauseNoRefusal) { EXPECT_TRUE(is_replacement_accepted(2, {0})); }
+
 TEST_F(BoundaryRuleTest, RefusesToActivateARulesVersionThatItLacks) {
   const EpochEnd activation{operators.sign_operation(ActivateRules{kRulesVersion + 1, 3})};
   EXPECT_FALSE(find_vote(propose_closing_block({parent_qc}, activation)));

@@ -123,6 +123,13 @@ bool ChangePool::is_ready(const Entry& entry, MonotonicTime now) const {
          (now >= entry.arrival_time + kDrainTime && sync_status_.can_replace_keys(replaced_indexes));
 }
 
+bool ChangePool::retires_last_holders(const Change& change) const {
+  const std::vector<PeerIndex>& holders = sync_status_.scarce_history_holders;
+  const auto replaced_count = static_cast<std::size_t>(
+      std::ranges::count_if(holders, [&](PeerIndex holder) { return is_key_replaced(change, holder); }));
+  return replaced_count > 0 && holders.size() - replaced_count <= context_.chain.get_max_faulty_count();
+}
+
 std::optional<EpochEnd> ChangePool::make_epoch_end(const VoteData& parent, UnixTimeMs time_ms,
                                                    MonotonicTime now) const {
   for (const auto& [authority, entry] : entries_) {

@@ -38,6 +38,9 @@ class ChangePool {
 
   // A replacement waits while the old node may hold one of the last copies of the history.
   void set_sync_status(const SyncStatus& status) { sync_status_ = status; }
+  // The voters' rule against a leader that does not wait: whether `change` replaces a holder of the history and leaves
+  // at most f others. It is weaker than the leaders' rule, so that faulty validators alone cannot cause a refusal.
+  [[nodiscard]] bool retires_last_holders(const Change& change) const;
 
   void record_signal(PeerIndex peer, RulesSignal signal);
   void remove_signal(PeerIndex peer) { signals_.erase(peer); }

@@ -64,6 +64,8 @@ struct SyncStatus {
   std::vector<PeerIndex> replaceable_validators;
   // The validators without a retention limit, if others have one. No change replaces all of them.
   std::vector<PeerIndex> archive_validators;
+  // While the history is scarce: the connected validators, this one included, that have shown no gap in it.
+  std::vector<PeerIndex> scarce_history_holders;
 
   [[nodiscard]] bool includes_all_archives(const std::vector<PeerIndex>& validators) const {
     return !archive_validators.empty() && std::ranges::all_of(archive_validators, [&](PeerIndex archive) {

@@ -66,6 +66,7 @@ class Sync final : public Component<SyncInput> {
   void handle_input(FromPeer<SyncPeerMessage> input) {
     const PeerIndex peer = input.peer;
     archives_.observe_message(peer, input.message, now_);
+    observe_shared_gap(peer, input.message);
     const auto handle = [&]<typename Message>(Message& message) {
       if constexpr (std::is_constructible_v<ServingQueue::Message, Message>) {
         server_.handle_message(peer, std::move(message));
@@ -78,6 +79,19 @@ class Sync final : public Component<SyncInput> {
       }
     };
     std::visit(handle, input.message);
+  }
+
+  // A node that has not checked its history yet, as after each start, counts as having it.
+  [[nodiscard]] static bool lacks_history(const SyncStatus& status) {
+    return status.is_backfilling && status.missing_height_count > 0;
+  }
+
+  // The server records only the gaps that this node can fill.
+  void observe_shared_gap(PeerIndex peer, const SyncPeerMessage& message) {
+    const auto* const request = std::get_if<SyncRequest>(&message);
+    const auto* const history = request != nullptr ? std::get_if<HistoryRequest>(&request->body) : nullptr;
+    if (history != nullptr && !history->gaps.empty() && lacks_history(status_) && context_.chain.is_validator(peer))
+      server_.get_history_holders().record_gap(peer, now_);
   }
 
   void handle_answer(PeerIndex peer, const CommitAnnouncement& announcement) {
@@ -203,6 +217,10 @@ class Sync final : public Component<SyncInput> {
     const std::size_t holder_count = 1 + holders.count_peers(links_, deadline);
     status.is_history_scarce = status.is_backfilling || holder_count < context_.chain.get_quorum_size();
     status.archive_validators = archives_.list_archives(holders, links_, status.is_backfilling, deadline);
+    for (PeerIndex index = 0; status.is_history_scarce && context_.chain.is_validator(index); ++index) {
+      if (index == context_.self ? !lacks_history(status) : holders.is_holder(links_, index))
+        status.scarce_history_holders.push_back(index);
+    }
     // With f holders or fewer, a disconnected validator may have the last honest copy.
     if (!status.is_history_scarce || status.is_backfilling || holder_count <= context_.chain.get_max_faulty_count())
       return;
@@ -214,7 +232,7 @@ class Sync final : public Component<SyncInput> {
   void report_status(NextDeadline& deadline) {
     const auto get_flags = [](const SyncStatus& status) {
       return std::tie(status.is_syncing, status.is_saving_state, status.is_backfilling, status.is_history_scarce,
-                      status.replaceable_validators, status.archive_validators);
+                      status.replaceable_validators, status.archive_validators, status.scarce_history_holders);
     };
     SyncStatus status = compute_status();
     check_history_holders(status, deadline);
@@ -235,7 +253,8 @@ class Sync final : public Component<SyncInput> {
   void send_status(SyncStatus status) {
     if (status.is_history_scarce != status_.is_history_scarce ||
         status.replaceable_validators != status_.replaceable_validators ||
-        status.archive_validators != status_.archive_validators)
+        status.archive_validators != status_.archive_validators ||
+        status.scarce_history_holders != status_.scarce_history_holders)
       context_.outbox.send<ConsensusInput>(status);
     status_ = std::move(status);
     // The mempool needs only execution to have caught up.

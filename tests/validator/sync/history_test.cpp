@@ -292,6 +292,20 @@ TEST_F(HistoryTest, HistoryIsScarceUnlessTheNodeAndAQuorumHoldIt) {
   wait_until([&] { return !is_scarce(); });
 }
 
+TEST_F(HistoryTest, NodeThatLacksHistoryCountsNoPeerWithTheSameGapAsAHolder) {
+  const auto list_holders = [this] { return get_last_message<ConsensusInput, SyncStatus>().scarce_history_holders; };
+  chain.append_commits(20, {});
+  behaviors[1] = behaviors[2] = behaviors[3] = withhold_results;
+  catch_up_by_snapshot();
+  run_for(2s);
+  EXPECT_EQ(list_holders(), (std::vector<PeerIndex>{1, 2, 3}));
+  const SyncRequest request{1, HistoryRequest{std::vector{HeightRange{.last = Height{5}}}}};
+  client->process_message<SyncInput>(FromPeer<SyncPeerMessage>{2, request});
+  std::erase_if(client->peer_messages, [](auto& sent) { return std::holds_alternative<SyncResponse>(sent.second); });
+  run_for(100ms);
+  EXPECT_EQ(list_holders(), (std::vector<PeerIndex>{1, 3}));
+}
+
 TEST_F(HistoryTest, NoChangeReplacesTheLastCompleteArchive) {
   const auto can_replace_keys = [this](const std::vector<PeerIndex>& validators) {
     return get_last_message<ConsensusInput, SyncStatus>().can_replace_keys(validators);
