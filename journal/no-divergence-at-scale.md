@@ -19,4 +19,4 @@ No validator diverged, also after 30 downloads of the large state. That is consi
 
 - In the first run, validators that kept up peaked at about 2.05 GiB. Those on starved machines downloaded snapshots, and peaked at up to 4.6 GiB.
 - In the second, the usual peak was 3.9 GiB, and the highest 5.7 GiB.
-- In the first, three validators with a retention of 3.5 GB each took a 32 GiB disk from about 26 GiB free to 2, so each held about 8 GiB. A node keeps more than its limit for lagging peers; whether that was the cause was not checked.
+- In the first, three validators with a retention of 3.5 GB each took a 32 GiB disk from about 26 GiB free to 2, so each held about 8 GiB. A node keeps more than its limit for lagging peers; [that was reproduced](bugs/lagging-peer-held-back-pruning.md) later.

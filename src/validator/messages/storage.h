@@ -55,7 +55,7 @@ struct StoreRestoredState {
 // From sync: execution refused the stored snapshot, or it could not be read.
 struct DiscardStoredSnapshot {};
 
-// From sync: peers need the blocks above `after_height`, so pruning spares them unless the disk is nearly full. It
+// From sync: peers need the blocks above `after_height`, so pruning spares them, as far as the disk allows. It
 // replaces the previous one.
 struct RetainHistory {
   std::optional<Height> after_height;
@@ -144,7 +144,7 @@ struct SealSegment {
 
 // From the log writer: remove the segments that exceed the retention limits, and compact the others.
 struct PruneHistory {
-  Height max_height;  // A restart or a peer needs the blocks above it.
+  Height max_height;  // A restart needs the blocks above it.
   UnixTimeMs committed_time_ms = 0;
   // Later commits may refer to batches in this log segment and those after it.
   std::uint64_t first_live_segment = 0;
@@ -154,6 +154,7 @@ struct PruneHistory {
 // BackfillStored.
 struct StoreBackfill {
   std::vector<ExecutedBlock> blocks;
+  std::optional<Height> retained_height;  // See RetainHistory.
   std::shared_ptr<const QuorumCertificate> certificate;
   HistoryClient client = HistoryClient::sync;
 };

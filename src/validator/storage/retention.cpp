@@ -82,7 +82,8 @@ bool is_beyond_retention(const History& history, const Options& options, HeightR
 Result<void> mark_omitted_history(const History& history, const Options& options, const PruneHistory& request) {
   const Catalog::View view = history.get_view();
   const Height committed_height = std::max(request.max_height, view->get_last_height(EntryKind::commit));
-  for (auto gap = find_unpruned_gap(*view, request.max_height); gap && gap->last > view->marked_height;
+  const Height max_height = std::min(request.max_height, request.retained_height.value_or(request.max_height));
+  for (auto gap = find_unpruned_gap(*view, max_height); gap && gap->last > view->marked_height;
        gap = find_unpruned_gap(*view, gap->after)) {
     if (is_beyond_retention(history, options, *gap, committed_height, request.committed_time_ms))
       return history.get_catalog().raise_pruning_marker(gap->last);
@@ -138,15 +139,18 @@ Result<bool> prune_history(const History& history, const Options& options, const
   CatalogView remaining = *view;
   std::vector<SegmentDescription> pruned_segments;
   bool is_archive_due = false;
+  const std::uint64_t peer_allowance_bytes = std::max(options.retention_bytes / 2, options.min_peer_allowance_bytes);
   while (const auto* segment = remaining.find_oldest_segment(is_candidate)) {
     // A segment from before the limit was set can be a large part of it, and stays until it is mostly beyond it.
     const std::uint64_t size_bytes = segment->summary.size_bytes;
     const std::uint64_t margin_bytes = std::max(2 * options.segment_bytes, options.retention_bytes / 8);
     const std::uint64_t tolerated_bytes =
         size_bytes > margin_bytes && !is_nearly_full(catalog, options) ? size_bytes - margin_bytes : 0;
-    const bool is_too_large = options.retention_bytes != 0 &&
-                              count_retained_bytes(remaining, index_files) - tolerated_bytes > options.retention_bytes;
+    const std::uint64_t retained_bytes = count_retained_bytes(remaining, index_files) - tolerated_bytes;
+    const bool is_too_large = options.retention_bytes != 0 && retained_bytes > options.retention_bytes;
     if (segment->needed_height > request.max_height) break;
+    const bool is_needed_by_peer = request.retained_height && segment->needed_height > *request.retained_height;
+    if (is_needed_by_peer && (!is_too_large || retained_bytes - options.retention_bytes <= peer_allowance_bytes)) break;
     if (!is_too_large && !is_too_old(options, find_needed_time_ms(history, *segment), request.committed_time_ms)) break;
     is_archive_due = !segment->is_sealed();
     if (is_archive_due) break;

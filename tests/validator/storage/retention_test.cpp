@@ -311,6 +311,19 @@ TEST_F(RetentionTest, BlocksThatAPeerNeedsAreKeptUnlessTheDiskIsNearlyFull) {
   EXPECT_FALSE(node->get_history()->read_block({60}));
 }
 
+TEST_F(RetentionTest, BlocksThatAPeerNeedsExceedTheLimitOnlyByTheAllowance) {
+  options.storage.retention_bytes = 20'000;
+  options.storage.min_peer_allowance_bytes = 1;
+  restart_node();
+  node->send<StorageInput>(RetainHistory{Height{}});
+  store_commits(chain.commits);
+  node->run_for(3s);
+  const std::int64_t history_bytes = node->metrics.get_gauge("storage_history_bytes", "").get();
+  EXPECT_GT(history_bytes, 20'000);
+  EXPECT_LE(history_bytes, 30'000);
+  EXPECT_FALSE(node->get_history()->read_block({1}));
+}
+
 TEST_F(RetentionTest, BatchesOfAnUncommittedBlockAreKept) {
   options.storage.retention_bytes = 1;
   restart_node();
