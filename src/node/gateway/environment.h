@@ -35,6 +35,10 @@ struct Environment {
   // With four block intervals, the largest lag of a state that is presented as current.
   static constexpr UnixTimeMs kMaxLagMs = 2'000;
   // A node normally has its links and has finished the start-up query by then.
+  // The validator reports far more often than this unless the process is paused, and clients go elsewhere by then.
+  static constexpr Duration kMinPause = std::chrono::seconds{3};
+  // What clients sent during a pause has been read after as long again, and at the latest after this.
+  static constexpr Duration kMaxBacklogDuration = std::chrono::seconds{20};
   static constexpr Duration kStartupTimeout = std::chrono::seconds{1};
 
   ComponentContext context;
@@ -71,6 +75,13 @@ struct Environment {
   MonotonicTime start_time = read_monotonic_time();
   MonotonicTime last_message_time;  // From any part of the validator.
 
+  // Until then, a request may have waited in its socket while the process was paused.
+  MonotonicTime backlog_end_time = MonotonicTime::min();
+
+  // No part of the validator has reported for `duration`.
+  void record_silence(Duration duration, MonotonicTime now) {
+    if (duration >= kMinPause) backlog_end_time = now + std::min(duration, kMaxBacklogDuration);
+  }
   // Of the latest known epoch, which can be ahead of `state`.
   [[nodiscard]] const exchange::ExchangeConfig& get_exchange_config() const {
     return epochs->get_latest_chain().get_genesis().exchange;

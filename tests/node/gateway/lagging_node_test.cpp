@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "common/clock.h"
 #include "gateway/receipts/receipt_server.h"
 #include "gateway_test_fixture.h"
@@ -205,6 +207,38 @@ TEST_F(LaggingNodeTest, LimitsTheReplayOfRequestsThatItsStateHasNotSeenExecute) 
   }
   TestWebSocket owner{port};
   EXPECT_TRUE(is_accepted(owner, validator.make_request()));
+}
+
+TEST_F(LaggingNodeTest, AdmitsAClientWhoseRequestsCommittedElsewhereDuringItsOwnPause) {
+  start_syncing();
+  std::this_thread::sleep_for(Environment::kMinPause);
+  std::vector<EncodedRequest> requests;
+  std::vector<TestReceipt> receipts;
+  for (std::size_t size_bytes = 0; size_bytes < AdmissionPolicy::kMinOptimisticBytes;) {
+    size_bytes += requests.emplace_back(make_large_request(FakeValidator::kTraderIndex)).bytes.size();
+    receipts.push_back({requests.back().id});
+  }
+  const MonotonicTime resume_time = read_monotonic_time();
+  report_chain_height(validator.append_block(receipts).height);
+  for (const EncodedRequest& request : requests) ASSERT_TRUE(is_accepted(client, request));
+  const bool was_in_time = read_monotonic_time() < resume_time + Environment::kMinPause;
+  validator.announce_commit();
+  for (std::size_t count = 0; count < requests.size();)
+    count += client.receive_frame<CommittedFrame>().request_ids.size();
+  EXPECT_TRUE(is_accepted(client, make_large_request(FakeValidator::kTraderIndex)) || !was_in_time);
+}
+
+TEST_F(LaggingNodeTest, StopsLimitingAClientOnceItsStateIsNoLongerStale) {
+  start_syncing();
+  while (is_accepted(client, make_large_request(FakeValidator::kStrangerIndex))) {
+  }
+  validator.deliver_message(SyncStatus{.is_syncing = false});
+  validator.set_block_time_to_now();
+  const MonotonicTime lag_time = read_monotonic_time();
+  report_chain_height(validator.commit_block({}).height + 1);
+  std::this_thread::sleep_for(2 * Environment::kMaxNormalLag);
+  EXPECT_TRUE(is_accepted(client, make_large_request(FakeValidator::kTraderIndex)) ||
+              read_monotonic_time() >= lag_time + Environment::kStaleLag);
 }
 
 TEST(StartingNodeTest, HoldsASubmissionUntilItHasAQuorumOrTheTimeoutEnds) {

@@ -75,10 +75,9 @@ RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::admit_requ
   // The bridge and the oracles share an id that no account has.
   if (!verdict.refusal)
     share.set_account(verdict.account ? verdict.account->value : std::numeric_limits<std::uint64_t>::max());
-  // A state that is behind also approves requests that have already executed, so the limit applies to every request.
-  if ((is_stale || now.monotonic >= environment_.get_lag_deadline()) &&
-      !share.can_acquire(Resource::optimistic_bytes, scale_optimistic_bytes(submission.request.bytes.size()),
-                         kMinOptimisticBytes)) {
+  // A stale state also approves requests that have already executed, so the limit applies to every request.
+  if (is_stale && !share.can_acquire(Resource::optimistic_bytes,
+                                     scale_optimistic_bytes(submission.request.bytes.size()), kMinOptimisticBytes)) {
     return make_refusal(ErrorCode::syncing,
                         "this validator is behind the chain, and too many of this client's requests have not executed");
   }
@@ -195,11 +194,14 @@ RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::charge_sen
   pending_cost += cost;
   if (!is_cancel) ++load.pending_order_request_count;
   const std::size_t scaled_bytes = scale_optimistic_bytes(size_bytes);
+  // If the client has sent it elsewhere because this node was paused, it has not replayed a committed request.
+  const Height chain_height =
+      submission.arrival_time < environment_.backlog_end_time ? Height{} : submission.chain_height;
   Charge charge{{&load, {&pending_cost, cost, !is_cancel}},
                 {submission.client->get_share(), Resource::optimistic_bytes, verdict.refusal ? scaled_bytes : 0},
                 size_bytes,
                 scaled_bytes,
-                submission.chain_height};
+                chain_height};
   return std::optional{Admission{priority, std::move(charge), verdict.refusal.has_value(), is_from_small_client,
                                  verdict.funded_action_count}};
 }
