@@ -5,6 +5,7 @@
 #include <array>
 #include <bit>
 
+#include "common/assert.h"
 #include "common/codec.h"
 #include "state/tree_digest.h"
 
@@ -51,6 +52,22 @@ void read_packed_page(Reader& reader, std::uint8_t* page) {
     }
     page += sizeof(mask) * kGroupSize;
   }
+}
+
+Result<Bytes> unpack_chunk(std::uint32_t position, ByteView encoded_chunk) {
+  Bytes pages(kPagesPerChunk * kPageSize);
+  Reader reader{encoded_chunk};
+  while (reader.get_remaining_size() > 0) {
+    read_packed_page(reader, &pages[reader.read_varint(kPagesPerChunk - 1) * kPageSize]);
+  }
+  if (reader.has_failed()) return make_error("snapshot chunk at position={} is malformed", position);
+  return pages;
+}
+
+Result<Bytes> unpack_verified_chunk(const ChunkDescriptor& descriptor, ByteView encoded_chunk) {
+  Result<Bytes> pages = unpack_chunk(descriptor.position, encoded_chunk);
+  if (!pages || compute_subtree_digest(*pages) == descriptor.digest) return pages;
+  return make_error("snapshot chunk at position={} does not match digest={}", descriptor.position, descriptor.digest);
 }
 
 }  // namespace
@@ -102,17 +119,21 @@ Bytes read_chunk(const PagePin& hashed_pin, std::uint32_t position, const PagePi
 }
 
 Result<void> restore_chunk(Store& store, const ChunkDescriptor& descriptor, ByteView encoded_chunk) {
-  Bytes pages(kPagesPerChunk * kPageSize);
-  Reader reader{encoded_chunk};
-  while (reader.get_remaining_size() > 0) {
-    read_packed_page(reader, &pages[reader.read_varint(kPagesPerChunk - 1) * kPageSize]);
-  }
-  if (reader.has_failed()) return make_error("snapshot chunk at position={} is malformed", descriptor.position);
-  if (compute_subtree_digest(pages) != descriptor.digest) {
-    return make_error("snapshot chunk at position={} does not match digest={}", descriptor.position, descriptor.digest);
-  }
-  store.write_chunk(descriptor.position, ChunkPages{std::as_bytes(std::span{pages})});
+  const Result<Bytes> pages = unpack_verified_chunk(descriptor, encoded_chunk);
+  FURROW_RETURN_IF_ERROR(pages);
+  store.write_chunk(descriptor.position, ChunkPages{std::as_bytes(std::span{*pages})});
   return {};
+}
+
+Result<void> verify_chunk(const ChunkDescriptor& descriptor, ByteView encoded_chunk) {
+  FURROW_RETURN_IF_ERROR(unpack_verified_chunk(descriptor, encoded_chunk));
+  return {};
+}
+
+void write_verified_chunk(Store& store, std::uint32_t position, ByteView encoded_chunk) {
+  const Result<Bytes> pages = unpack_chunk(position, encoded_chunk);
+  FURROW_ASSERT(pages, "{}", pages.error().message);
+  store.write_chunk(position, ChunkPages{std::as_bytes(std::span{*pages})});
 }
 
 void clear_chunk(Store& store, std::uint32_t position) {

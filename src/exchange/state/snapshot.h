@@ -36,6 +36,10 @@ struct SnapshotManifest {
 // still be zero. After an error the store is unchanged.
 [[nodiscard]] Result<void> restore_chunk(Store& store, const ChunkDescriptor& descriptor, ByteView encoded_chunk);
 
+// The two halves of restore_chunk().
+[[nodiscard]] Result<void> verify_chunk(const ChunkDescriptor& descriptor, ByteView encoded_chunk);
+void write_verified_chunk(Store& store, std::uint32_t position, ByteView encoded_chunk);
+
 // Undoes restore_chunk().
 void clear_chunk(Store& store, std::uint32_t position);
 

@@ -8,6 +8,7 @@
 #include "gateway/monitoring/voting_peers.h"
 #include "gateway/queries/height_poller.h"
 #include "gateway/queries/results_reader.h"
+#include "gateway/released_state.h"
 #include "gateway/transport/io_scheduler.h"
 #include "gateway/transport/job_queue.h"
 #include "gateway/transport/output_queue.h"
@@ -34,11 +35,11 @@ struct Environment {
   static constexpr UnixTimeMs kStaleAgeMs = 5'000;
   // With four block intervals, the largest lag of a state that is presented as current.
   static constexpr UnixTimeMs kMaxLagMs = 2'000;
-  // A node normally has its links and has finished the start-up query by then.
   // The validator reports far more often than this unless the process is paused, and clients go elsewhere by then.
   static constexpr Duration kMinPause = std::chrono::seconds{3};
   // What clients sent during a pause has been read after as long again, and at the latest after this.
   static constexpr Duration kMaxBacklogDuration = std::chrono::seconds{20};
+  // A node normally has its links and has finished the start-up query by then.
   static constexpr Duration kStartupTimeout = std::chrono::seconds{1};
 
   ComponentContext context;
@@ -74,7 +75,6 @@ struct Environment {
   MonotonicTime startup_end_time;
   MonotonicTime start_time = read_monotonic_time();
   MonotonicTime last_message_time;  // From any part of the validator.
-
   // Until then, a request may have waited in its socket while the process was paused.
   MonotonicTime backlog_end_time = MonotonicTime::min();
 
@@ -82,6 +82,7 @@ struct Environment {
   void record_silence(Duration duration, MonotonicTime now) {
     if (duration >= kMinPause) backlog_end_time = now + std::min(duration, kMaxBacklogDuration);
   }
+
   // Of the latest known epoch, which can be ahead of `state`.
   [[nodiscard]] const exchange::ExchangeConfig& get_exchange_config() const {
     return epochs->get_latest_chain().get_genesis().exchange;
@@ -89,6 +90,8 @@ struct Environment {
   [[nodiscard]] const Genesis& get_genesis() const { return context.chain.get_genesis(); }
   [[nodiscard]] bool is_follower() const { return !context.chain.is_validator(context.self); }
   [[nodiscard]] bool is_open() const { return state && results; }
+  // Only the header of `state` can then be read.
+  [[nodiscard]] bool is_state_released() const { return state && is_released(*state); }
   // A validator votes only for blocks that it has executed.
   [[nodiscard]] bool is_voting() const { return consensus.is_voting && (!sync.is_syncing || sync.is_saving_state); }
   [[nodiscard]] Height get_committed_height() const { return state ? state->get_header().height : Height{}; }
@@ -119,7 +122,8 @@ struct Environment {
 
   // Whether `state`, which is not null, is too old to refuse a request by.
   [[nodiscard]] bool is_state_stale(Instant now) const {
-    return is_state_old(now.unix_ms) || sync.is_syncing || now.monotonic >= lag.get_deadline(kStaleLag);
+    return is_state_old(now.unix_ms) || sync.is_syncing || is_state_released() ||
+           now.monotonic >= lag.get_deadline(kStaleLag);
   }
 
   // Whether the disk holds commits from before the start that `state` lacks.
@@ -156,7 +160,8 @@ struct Environment {
   // Why `state` is known not to be current, if it is. QueryBarrier establishes that it is current.
   [[nodiscard]] std::optional<ErrorCode> get_state_refusal() const {
     if (!is_open() || consensus.is_recovering) return ErrorCode::recovering;
-    return sync.is_syncing || is_follower_behind(read_clocks()) ? std::optional{ErrorCode::syncing} : std::nullopt;
+    const bool is_behind = sync.is_syncing || is_state_released() || is_follower_behind(read_clocks());
+    return is_behind ? std::optional{ErrorCode::syncing} : std::nullopt;
   }
 
   // The two have the effects of HeightPoller::confirm_state() and request_refresh().

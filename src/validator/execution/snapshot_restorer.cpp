@@ -22,15 +22,16 @@ std::vector<Result<void>> SnapshotRestorer::restore_chunks(std::span<const Resto
 std::vector<std::uint32_t> SnapshotRestorer::reuse_chunks(SnapshotRestorer previous) {
   store_ = std::move(previous.store_);
   std::vector<std::uint32_t> indexes;
-  for (std::size_t previous_index = 0; previous_index < previous.chunk_states_.size(); ++previous_index) {
-    if (previous.chunk_states_[previous_index] == ChunkState::missing) continue;
+  for (std::size_t previous_index = 0; previous_index < previous.chunks_.size(); ++previous_index) {
+    Chunk& previous_chunk = previous.chunks_[previous_index];
+    if (!previous_chunk.is_verified) continue;
     const state::ChunkDescriptor& chunk = previous.manifest_.chunks[previous_index];
     const auto found =
         std::ranges::lower_bound(manifest_.chunks, chunk.position, {}, &state::ChunkDescriptor::position);
     if (found != manifest_.chunks.end() && *found == chunk) {
       indexes.push_back(static_cast<std::uint32_t>(found - manifest_.chunks.begin()));
-      chunk_states_[indexes.back()] = ChunkState::restored;
-    } else {
+      chunks_[indexes.back()] = std::move(previous_chunk);
+    } else if (previous_chunk.deferred_bytes.empty()) {
       state::clear_chunk(store_->store, chunk.position);
     }
   }
@@ -38,11 +39,25 @@ std::vector<std::uint32_t> SnapshotRestorer::reuse_chunks(SnapshotRestorer previ
 }
 
 Result<void> SnapshotRestorer::restore_chunk(std::uint32_t index, ByteView encoded_chunk) {
-  if (index >= chunk_states_.size()) return make_error("index={} exceeds chunk_count={}", index, chunk_states_.size());
-  if (chunk_states_[index] == ChunkState::restored) return {};
-  FURROW_RETURN_IF_ERROR(state::restore_chunk(store_->store, manifest_.chunks[index], encoded_chunk));
-  chunk_states_[index] = ChunkState::restored;
+  if (index >= chunks_.size()) return make_error("index={} exceeds chunk_count={}", index, chunks_.size());
+  Chunk& chunk = chunks_[index];
+  if (chunk.is_verified) return {};
+  if (defers_writes_) {
+    FURROW_RETURN_IF_ERROR(state::verify_chunk(manifest_.chunks[index], encoded_chunk));
+    chunk.deferred_bytes.assign(encoded_chunk.begin(), encoded_chunk.end());
+  } else {
+    FURROW_RETURN_IF_ERROR(state::restore_chunk(store_->store, manifest_.chunks[index], encoded_chunk));
+  }
+  chunk.is_verified = true;
   return {};
+}
+
+std::unique_ptr<HashedStore> SnapshotRestorer::take_store(TaskRunner& runner) {
+  runner.run_tasks(chunks_.size(), [this](std::size_t index) {
+    const Bytes bytes = std::move(chunks_[index].deferred_bytes);
+    if (!bytes.empty()) state::write_verified_chunk(store_->store, manifest_.chunks[index].position, bytes);
+  });
+  return std::move(store_);
 }
 
 }  // namespace furrow::execution

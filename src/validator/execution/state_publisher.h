@@ -17,6 +17,11 @@ class StatePublisher {
     answer_requests();
   }
 
+  void release_state() {
+    state_.reset();
+    certificate_.reset();
+  }
+
   void pin_snapshot(PinSnapshot request) {
     std::erase_if(requests_, [&](const PinSnapshot& waiting) { return waiting.owner == request.owner; });
     requests_.push_back(request);

@@ -73,9 +73,9 @@ struct FromGatewayPeer {
 
 // StoreCommit and StoreRestoredState come from storage; a commit is durable and readable in the history by then.
 // StoreEquivocation comes from consensus, and at start from storage for the evidence that it holds.
-using GatewayInput =
-    std::variant<RequestsAdmitted, AdmissionChanged, ShadowExecuted, ShadowDiscarded, StateCommitted, StoreCommit,
-                 StoreRestoredState, HistoryOpened, BlockProposed, StoreEquivocation, ConsensusStatus, SyncStatus,
-                 LinkChanged, RoundTripsMeasured, FromGatewayPeer, CommitWithheld, RequestsIgnored, EpochStarted>;
+using GatewayInput = std::variant<RequestsAdmitted, AdmissionChanged, ShadowExecuted, ShadowDiscarded, StateCommitted,
+                                  StoreCommit, StoreRestoredState, HistoryOpened, BlockProposed, StoreEquivocation,
+                                  ConsensusStatus, SyncStatus, LinkChanged, RoundTripsMeasured, FromGatewayPeer,
+                                  CommitWithheld, RequestsIgnored, EpochStarted, StateReleased>;
 
 }  // namespace furrow

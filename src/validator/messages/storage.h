@@ -52,6 +52,12 @@ struct StoreRestoredState {
   ExecutionHeader header;
 };
 
+// From execution, to storage and the gateway: it has dropped its committed state to make room for the verified snapshot
+// of `restored_height`, whose StoreRestoredState follows. They drop what they hold of that state.
+struct StateReleased {
+  Height restored_height;
+};
+
 // From sync: execution refused the stored snapshot, or it could not be read.
 struct DiscardStoredSnapshot {};
 
@@ -62,7 +68,7 @@ struct RetainHistory {
 };
 
 // From the snapshot writer: the answer to WriteSnapshot. The snapshot of `height` is still pinned. `height` is absent,
-// and the snapshot released, if free space ran out first.
+// and the snapshot released, if free space ran out first or the state was released.
 struct SnapshotFinished {
   std::optional<Height> height;
   bool accepts_delta = false;  // Whether the next WriteSnapshot may have a base_height.
@@ -81,7 +87,7 @@ struct StoreEpochs {
 
 using StorageInput = std::variant<StoreBatch, StoreBlock, PersistSafety, StoreEquivocation, StoreCommit,
                                   StoreRestoredState, DiscardStoredSnapshot, RetainHistory, SnapshotPinned,
-                                  SnapshotFinished, SpareSegmentPrepared, StoreEpochs>;
+                                  SnapshotFinished, SpareSegmentPrepared, StoreEpochs, StateReleased>;
 
 // From sync: answer a peer's request for history. Answered by HistoryServed.
 struct ServeHistory {
@@ -148,13 +154,13 @@ struct PruneHistory {
   UnixTimeMs committed_time_ms = 0;
   // Later commits may refer to batches in this log segment and those after it.
   std::uint64_t first_live_segment = 0;
+  std::optional<Height> retained_height;  // See RetainHistory.
 };
 
 // From `client`: verified blocks below the committed height, the last of which `certificate` commits. Answered by
 // BackfillStored.
 struct StoreBackfill {
   std::vector<ExecutedBlock> blocks;
-  std::optional<Height> retained_height;  // See RetainHistory.
   std::shared_ptr<const QuorumCertificate> certificate;
   HistoryClient client = HistoryClient::sync;
 };
@@ -166,6 +172,6 @@ struct MarkPrunedHistory {
 
 // Input of the snapshot writer, which does all the writing that no vote or commit waits for.
 using SnapshotWriterInput = std::variant<WriteSnapshot, SnapshotChunkRead, PrepareSpareSegment, SealSegment,
-                                         PruneHistory, StoreBackfill, MarkPrunedHistory>;
+                                         PruneHistory, StoreBackfill, MarkPrunedHistory, StateReleased>;
 
 }  // namespace furrow

@@ -24,6 +24,8 @@ void QueryRouter::run_query(const std::shared_ptr<const WorkerQuery>& query, Fre
   const auto make_work = [*this, query] {
     return [answer_query = query->query,
             source = QuerySource{environment.context.chain, environment.state, environment.results}] {
+      if (is_released(*source.state))
+        return std::pair{QueryResult{make_refusal(ErrorCode::syncing)}, source.get_height()};
       return std::pair{catch_query_exception([&] { return answer_query(source); }), source.get_height()};
     };
   };

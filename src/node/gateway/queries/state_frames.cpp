@@ -1,5 +1,7 @@
 #include "gateway/queries/state_frames.h"
 
+#include "gateway/released_state.h"
+
 namespace furrow::gateway {
 
 RefusalOr<StateFrame> CertifiedProver::make_frame(std::uint32_t part_index, bool omits_signatures) const {
@@ -13,6 +15,7 @@ RefusalOr<StateFrame> CertifiedProver::make_frame(std::uint32_t part_index, bool
 }
 
 RefusalOr<CertifiedProver> create_prover(const CertifiedState& source, const exchange::StateQuery& query) {
+  if (is_released(*source.state)) return make_refusal(ErrorCode::syncing);
   const Result<SharedProver, ProofRefusal> prover =
       source.certificate ? source.state->create_prover(query) : ProofRefusal::unsupported_rules;
   if (prover) return CertifiedProver{query, *prover, source.certificate};

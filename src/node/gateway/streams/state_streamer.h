@@ -29,6 +29,11 @@ class StateStreamer {
   void remove_subscriber(const std::shared_ptr<Subscriber>& subscriber) { connections_.erase(subscriber); }
   // Environment::state has changed.
   void handle_commit();
+  // No subscription is left.
+  void drop_checkpoint() {
+    checkpoint_ = {};
+    shared_frames_.clear();
+  }
 
  private:
   using Subscriptions = std::vector<SharedSubscription>;
@@ -46,7 +51,7 @@ class StateStreamer {
   EndSubscription end_subscription_;
   // The value is whether a step, a job or a wait for the socket is outstanding.
   std::map<std::shared_ptr<Subscriber>, bool> connections_;
-  CertifiedState checkpoint_;              // Present while there are connections.
+  CertifiedState checkpoint_;              // Present while there are subscriptions.
   std::map<Bytes, Frames> shared_frames_;  // Of checkpoint_, by content. Those of accounts are not shared.
 };
 

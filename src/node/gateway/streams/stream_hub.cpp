@@ -134,7 +134,8 @@ std::optional<RefusedFrame> StreamHub::check_subscription(Subscriber& subscriber
   if (auto refusal = StateStreamer::check_stream(frame.stream)) return refusal;
   // A stream from a cursor is the same on every validator, however far behind it is, and a proof shows its age.
   const bool needs_current_state = !frame.from_height && !std::holds_alternative<StateStream>(frame.stream);
-  if (const auto code = environment_.get_state_refusal(); code && (needs_current_state || !environment_.is_open())) {
+  const bool has_state = environment_.is_open() && !environment_.is_state_released();
+  if (const auto code = environment_.get_state_refusal(); code && (needs_current_state || !has_state)) {
     return make_refusal(*code);
   }
   const Share& share = *subscriber.get_client()->get_share();
@@ -330,6 +331,16 @@ void StreamHub::handle_committed_blocks(std::span<const ProvenResults> blocks, H
   wake_for_heartbeats(blocks.back().header.time_ms, woken);
   for (Subscriber* subscriber : woken) subscriber->send_blocks();
   state_streamer_.handle_commit();
+}
+
+void StreamHub::handle_released_state() {
+  std::vector<SharedSubscription> subscriptions;
+  for (const auto& [client, subscriber] : subscribers_)
+    std::ranges::copy(subscriber->get_subscriptions(), std::back_inserter(subscriptions));
+  for (const SharedSubscription& subscription : subscriptions) {
+    if (subscription->subscriber) end_subscription(subscription, make_refusal(ErrorCode::syncing));
+  }
+  state_streamer_.drop_checkpoint();
 }
 
 void StreamHub::handle_skipped_blocks() {

@@ -29,6 +29,8 @@ class StreamHub {
   void handle_committed_blocks(std::span<const ProvenResults> blocks, Height previous_height);
   // The committed state has advanced by blocks that were not reported.
   void handle_skipped_blocks();
+  // Ends every subscription.
+  void handle_released_state();
 
  private:
   using Subscribers = std::vector<Subscriber*>;

@@ -1,0 +1,81 @@
+// The gateway between execution's release of its state and the moment that the downloaded one is durable.
+
+#include "gateway_test_fixture.h"
+
+namespace furrow::gateway {
+namespace {
+
+class ReleasedStateTest : public GatewayTest {
+ protected:
+  ReleasedStateTest() { validator.set_block_time_to_now(); }
+
+  // Returns the state of the new block, which only the gateway holds.
+  std::weak_ptr<const CommittedState> commit_observed_state(const std::vector<TestReceipt>& receipts = {}) {
+    const ExecutionHeader header = validator.append_block(receipts);
+    const SharedState state = validator.make_state();
+    validator.deliver_message(StateCommitted{state});
+    validator.deliver_message(StoreRestoredState{
+        std::make_shared<const QuorumCertificate>(certify_header(validator.get_chain(), header)), header});
+    return state;
+  }
+
+  void release_state() { validator.deliver_message(StateReleased{Height{1'000}}); }
+};
+
+TEST_F(ReleasedStateTest, NothingRetainsTheState) {
+  const auto state = commit_observed_state();
+  client.send_frame(SubscribeFrame{StateStream{exchange::AccountQuery{trader_key}}});
+  std::ignore = client.receive_frame<SubscribedFrame>();
+  std::ignore = client.receive_any_frame();
+  validator.append_block({});
+  SharedState unstored_state = validator.make_state();
+  const std::weak_ptr observed_state = unstored_state;
+  validator.deliver_message(StateCommitted{std::move(unstored_state)});
+  release_state();
+  EXPECT_EQ(client.receive_frame<UnsubscribedFrame>().code, ErrorCode::syncing);
+  EXPECT_TRUE(state.expired());
+  EXPECT_TRUE(observed_state.expired());
+}
+
+TEST_F(ReleasedStateTest, QueriesAndStreamsAreRefusedUntilTheDownloadedStateIsDurable) {
+  commit_observed_state();
+  const SubscribeFrame subscription{AccountStream{trader_key}, Height{2}};
+  client.send_frame(subscription);
+  std::ignore = client.receive_frame<SubscribedFrame>();
+  release_state();
+  const auto ended = client.receive_frame<UnsubscribedFrame>();
+  EXPECT_EQ(ended.code, ErrorCode::syncing);
+  EXPECT_EQ(ended.from_height, Height{2});
+
+  const std::string account_path = fmt::format("/v1/accounts/{}", trader_key);
+  for (int count = 0; count < 2; ++count) {
+    client.send_frame(subscription);
+    EXPECT_EQ(client.receive_frame<UnsubscribedFrame>().code, ErrorCode::syncing);
+    for (const std::string& path : {account_path, std::string{"/v1/blocks/1"}, std::string{"/v1/proofs/markets/0"}})
+      EXPECT_EQ(send_get(port, path).get_field("/code"), "syncing") << path;
+    EXPECT_EQ(send_get(port, "/v1/status").get_field("/committed_height"), "1");
+    validator.append_block({});
+    validator.withhold_commit();
+  }
+  validator.append_block({});
+  validator.announce_restored_state();
+  EXPECT_EQ(send_get(port, account_path).status, 200);
+}
+
+TEST_F(ReleasedStateTest, OrdersAreAdmittedAndNoneIsCalledExpired) {
+  const EncodedRequest executed = validator.make_request(-1'000);
+  commit_observed_state({{executed.id}});
+  release_state();
+  client.send_frame(WatchFrame{{executed.id}});
+  submit_accepted_request();
+
+  validator.append_block({});
+  validator.withhold_commit();
+  const EncodedRequest cancel = validator.make_request(30'000, FakeValidator::kTraderIndex, {exchange::CancelAll{}});
+  client.send_frame(SubmitFrame{{cancel.bytes}});
+  std::ignore = client.receive_frame<AcceptedFrame>();
+  EXPECT_EQ(validator.get_last_priority(), RequestPriority::cancel);
+}
+
+}  // namespace
+}  // namespace furrow::gateway
