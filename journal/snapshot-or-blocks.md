@@ -47,6 +47,37 @@ after 79 s (one run each, on saturated cores).
 
 At 20,000 orders/s and 2 million resting orders, a validator that had been down for 2 minutes took one snapshot and stopped reporting `syncing` after 9.0, 9.5 and 10.4 s, on 9 busy cores shared with its three peers.
 
+## A validator that is short of processor time
+
+**Problem.** On 100 validators, those on starved machines downloaded one snapshot after another and never caught up. Any gap of over 64 MiB, or over
+the last snapshot's size, called for one. At 100,000 orders/s that is a lag of 3 to 6 s, and such a machine needs 20 s for a snapshot.
+
+Let a node execute ρ seconds of blocks per second, and take S seconds for a snapshot. With a lag of L it catches up after L / (ρ − 1) by blocks, and after
+Sρ / (ρ − 1) by a snapshot. So the snapshot wins if L / ρ > S, and neither catches up if ρ ≤ 1. When the chain then halts for this validator, it is back after the
+smaller of L / ρ and S. Continuous snapshots do not lower that, because the one in progress is outdated too. A bounded lag, which was their purpose, is worth almost nothing.
+
+| Option | Verdict |
+|---|---|
+| A higher `snapshot_sync_gap_bytes` | Not built. It is right for a starting node, which restores a snapshot either way. |
+| A pause of ten times the last snapshot's duration | Not built. A machine that recovers would execute minutes of blocks. |
+| Download both at once when the chain halts | Not built. They share the executor's thread, so it doubles the time of the better choice. |
+| No snapshot at all while ρ ≤ 1 | Not built. After a burst that has ended, the old blocks give a ρ that says nothing about the present load. The first snapshot is therefore allowed. |
+| Measure, repeat only if ρ ≥ 1.25, and decide again when nothing commits | Chosen. |
+
+- A node with a state skips a gap unmeasured only if it is eight times the snapshot. Otherwise it executes for a second and compares.
+- The measurement covers the last 3 to 6 s. It covered the whole download, so a recovered machine looked slow for as long as it had been.
+- A restore is assumed to be slow in proportion to execution: 256 bytes of the snapshot file per action. The fixed 48 MiB/s was ten times too high at an eighth of a core.
+- After 500 ms and four block intervals without a commit, the chain counts as waiting. The faster way then wins without the margin of two, and a download is left, once for each executed height, if
+  more than f peers hold the blocks and those are faster than its rest. Faulty leaders that stall can thus cause snapshots, but no more than there were before.
+
+Four validators ran on five cores at 40,000 orders/s with 2 million resting orders. One was stopped for 88% of every 40 ms. One run each:
+
+| | Before | After |
+|---|---|---|
+| Snapshots while the chain ran | 3 in 100 s | 1 in 100 s |
+| Bytes that one peer served meanwhile | 397 MiB | 172 MiB |
+| Peak memory; a peer's | 2,893; 1,240 MiB | 1,576; 1,240 MiB, with [the release of the old state](bugs/restores-held-several-states.md) |
+
 ## One state root for a run of blocks
 
 Small blocks change mostly the same inner nodes of the state tree. A block from sync now skips its state hash if a certified block follows it, and takes the

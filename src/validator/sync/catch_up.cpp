@@ -31,10 +31,12 @@ void CatchUp::note_executed_height(Height height, MonotonicTime now) {
   progress_time_ = now;
 }
 
-void CatchUp::note_stored_height(Height height, MonotonicTime now) {
+void CatchUp::note_stored_commit(const CommitStored& commit, MonotonicTime now) {
+  const Height height = commit.header.height;
   FURROW_ASSERT(height >= stored_height_, "height={} stored_height={}", height, stored_height_);
   stored_height_ = height;
-  estimator_.record_stored_height(height, now);
+  is_state_durable_ = !commit.is_withheld;
+  estimator_.record_stored_header(commit.header, now);
   for (; !unstored_commits_.empty() && unstored_commits_.front().height <= height; unstored_commits_.pop_front()) {
     unstored_bytes_ -= unstored_commits_.front().window_bytes;
   }
@@ -76,6 +78,8 @@ ResponseQuality CatchUp::handle_response(AnsweredRequest answered, MonotonicTime
 }
 
 void CatchUp::advance(NextDeadline& deadline) {
+  if (std::exchange(target_height_, lag_.get_target_height()) != lag_.get_target_height())
+    target_time_ = deadline.get_now();
   if (advance_snapshots(deadline)) return;
   if (!lag_.needs_blocks()) {
     stop_block_download();
@@ -84,6 +88,7 @@ void CatchUp::advance(NextDeadline& deadline) {
     estimator_ = {};
     gap_poll_.reset();
     first_request_time_.reset();
+    restore_time_.reset();
     progress_time_ = deadline.get_now();
     return;
   }
@@ -117,6 +122,7 @@ bool CatchUp::advance_snapshots(NextDeadline& deadline) {
 void CatchUp::start_snapshot_download(Height after_height, MonotonicTime now) {
   snapshot_download_.emplace(context_, snapshot_attempts_, after_height, now);
   snapshot_start_time_ = now;
+  gap_poll_.clear_answers();
 }
 
 void CatchUp::advance_snapshot_download(NextDeadline& deadline) {
@@ -128,21 +134,35 @@ void CatchUp::advance_snapshot_download(NextDeadline& deadline) {
     snapshot_download_->get_sources().record_failure(deadline.get_now());
   } else if (*is_finished) {
     gap_poll_.set_snapshot_bytes(snapshot_download_->get_verified_bytes());
-    gap_poll_.clear_answers();
+    restore_time_ = deadline.get_now();
     // A restore discards the blocks that await execution, also those above it. Execution ignores a repeated one.
     applied_height_ = executed_height_;
     stop_block_download();
     for (; !unstored_commits_.empty() && unstored_commits_.back().height > applied_height_;
          unstored_commits_.pop_back())
       unstored_bytes_ -= unstored_commits_.back().window_bytes;
+  } else if (should_return_to_blocks(deadline)) {
+    log_message(LogLevel::info, "sync: leaving a download at \"{}\": nothing commits, and the blocks are faster",
+                snapshot_download_->describe_progress());
+    return_height_ = executed_height_;
   } else {
     return;
   }
   snapshot_download_.reset();
+  gap_poll_.clear_answers();
   estimator_.record_snapshot_attempt(deadline.get_now() - snapshot_start_time_);
   restored_height_ = executed_height_;
   next_snapshot_time_ = deadline.get_now() + kStallTimeout;
   if (candidate_snapshot_) choose_first_snapshot(deadline);
+}
+
+bool CatchUp::should_return_to_blocks(NextDeadline& deadline) {
+  const CatchUpPosition position = get_position(deadline);
+  if (!position.is_chain_waiting || executed_height_ <= return_height_ || snapshot_download_->is_delivered())
+    return false;
+  estimator_.record_snapshot_progress(snapshot_download_->get_verified_fraction(),
+                                      deadline.get_now() - snapshot_download_->get_start_time());
+  return gap_poll_.is_gap_large(position, deadline) == false && gap_poll_.are_blocks_available();
 }
 
 // Restoring the stored snapshot and then a downloaded one would take twice the time and the memory. So its chunks are
@@ -185,8 +205,26 @@ std::optional<std::uint64_t> CatchUp::estimate_stored_bytes() const {
   return history_bytes_ / stored_log_height_.value * (stored_log_height_.value - applied_height_.value);
 }
 
+// A second snapshot helps only a node that can follow the chain from there. Until the first is durable, its writer also
+// retains it.
+CatchUpPosition CatchUp::get_position(NextDeadline& deadline) const {
+  const bool is_chain_waiting =
+      deadline.poll_timer(target_time_ + get_commit_timeout(context_.component.chain, PinClass::seconds));
+  const bool is_repetition_useless = restore_time_ && !estimator_.is_outpacing_chain() &&
+                                     deadline.get_now() < *restore_time_ + kSlowNodeSnapshotInterval;
+  return {.applied_height = applied_height_,
+          .unstored_bytes = unstored_bytes_,
+          .stored_bytes = estimate_stored_bytes(),
+          .has_state = executed_height_ != Height{},
+          .is_chain_waiting = is_chain_waiting,
+          .prefers_blocks = !is_chain_waiting && (!is_state_durable_ || is_repetition_useless)};
+}
+
 bool CatchUp::needs_snapshot(NextDeadline& deadline) {
-  if (check_stall(deadline)) return true;
+  if (check_stall(deadline)) {
+    log_message(LogLevel::info, "sync: no peer serves the blocks above height {}", applied_height_);
+    return true;
+  }
   // A snapshot can be faster even than the execution of the blocks that are already downloaded.
   const Height reached_height = estimator_.has_estimate() ? executed_height_ : applied_height_;
   // Restored states must not pile up in front of a stalled disk.
@@ -196,8 +234,7 @@ bool CatchUp::needs_snapshot(NextDeadline& deadline) {
     return false;
   }
   gap_poll_.note_target_height(lag_.get_target_height());
-  const std::optional<bool> is_gap_large =
-      gap_poll_.is_gap_large({applied_height_, unstored_bytes_, estimate_stored_bytes()}, deadline);
+  const std::optional<bool> is_gap_large = gap_poll_.is_gap_large(get_position(deadline), deadline);
   if (is_gap_large) first_request_time_ = deadline.get_now();
   if (!is_gap_large.value_or(false)) return false;
   is_snapshot_deferred_ = is_replay_required();
@@ -216,13 +253,14 @@ void CatchUp::advance_blocks(NextDeadline& deadline) {
       auto downloaded = block_download_->take_commit();
       if (!downloaded) break;
       ApplyCommittedBlocks commit{.certificate = std::move(downloaded->certificate)};
-      std::uint64_t size_bytes = 0;
+      const Height height = commit.certificate->get_committed_height();
+      BlockAmounts amounts{.height_count = count_heights({{applied_height_, height}})};
       for (ExecutedBlock& executed : downloaded->blocks) {
         const Block& block = commit.blocks.emplace_back(std::move(executed.committed)).full_block.block;
-        size_bytes += sizeof(ExecutionHeader) + block.get_encoded_size() + block->get_payload_bytes();
+        amounts.size_bytes += sizeof(ExecutionHeader) + block.get_encoded_size() + block->get_payload_bytes();
+        amounts.action_count += block->get_action_count();
       }
-      estimator_.record_downloaded_commit({applied_height_, commit.certificate->get_committed_height()}, size_bytes,
-                                          deadline.get_now());
+      estimator_.record_downloaded_commit(height, amounts, deadline.get_now());
       apply_commit(std::move(commit));
     }
   }

@@ -16,6 +16,8 @@ class CatchUp {
   static constexpr Duration kStallTimeout = std::chrono::seconds{3};
   // At start, the stored snapshot's last chunk waits this long for the gap poll, which may show that it is too old.
   static constexpr Duration kStoredSnapshotDelay = std::chrono::milliseconds{500};
+  // A node that executes more slowly than the chain grows takes a snapshot this often, which bounds its lag.
+  static constexpr Duration kSlowNodeSnapshotInterval = std::chrono::minutes{10};
 
   CatchUp(const DownloadContext& context, const LagTracker& lag)
       : context_{context}, lag_{lag}, gap_poll_{context, estimator_} {}
@@ -23,7 +25,7 @@ class CatchUp {
   void open_storage(StorageOpened opened, MonotonicTime now);
   void note_executed_height(Height height, MonotonicTime now);
   // The window is released by storage, so that a slow disk slows the download too.
-  void note_stored_height(Height height, MonotonicTime now);
+  void note_stored_commit(const CommitStored& commit, MonotonicTime now);
   void handle_stored_blocks(StoredBlocksRead read);
   void handle_stored_chunk(StoredSnapshotChunkRead read);
   void handle_offer(PeerIndex peer, SnapshotOffer offer, MonotonicTime now);
@@ -60,12 +62,15 @@ class CatchUp {
   bool advance_snapshots(NextDeadline& deadline);
   void start_snapshot_download(Height after_height, MonotonicTime now);
   void advance_snapshot_download(NextDeadline& deadline);
+  // Whether the chain waits, and the blocks would now be faster than the rest of the download.
+  [[nodiscard]] bool should_return_to_blocks(NextDeadline& deadline);
   void choose_first_snapshot(NextDeadline& deadline);
   [[nodiscard]] Duration get_stall_timeout() const;
   // Returns whether the blocks seem to be unavailable.
   bool check_stall(NextDeadline& deadline);
   // For CatchUpPosition::stored_bytes.
   [[nodiscard]] std::optional<std::uint64_t> estimate_stored_bytes() const;
+  [[nodiscard]] CatchUpPosition get_position(NextDeadline& deadline) const;
   [[nodiscard]] bool needs_snapshot(NextDeadline& deadline);
   void advance_blocks(NextDeadline& deadline);
   void stop_block_download();
@@ -81,6 +86,13 @@ class CatchUp {
 
   Height executed_height_;
   Height stored_height_;
+  bool is_state_durable_ = true;
+  Height target_height_;
+  MonotonicTime target_time_;  // When target_height_ last rose.
+  // When this catch-up last restored a peer's snapshot.
+  std::optional<MonotonicTime> restore_time_;
+  // The executed height at the last return from a download to the blocks, which must advance it before the next one.
+  Height return_height_;
   // The executed height when the last snapshot download ended.
   Height restored_height_;
   // The last block that execution has or was sent.

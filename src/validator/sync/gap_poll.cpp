@@ -3,8 +3,8 @@
 namespace furrow::sync {
 namespace {
 
-// The round trips and the execution of one height cost about as much as this many bytes of requests.
-constexpr double kHeightCostBytes = 8.0 * kKibibyte;
+// A node with a state skips a gap without a measurement only if it is this many times as large as the snapshot.
+constexpr double kMinUnmeasuredGapFactor = 8;
 // The measured rates count from this fraction of Options::snapshot_sync_gap_bytes on, so a high value forces a replay.
 constexpr double kMinMeasuredGapFraction = 1.0 / 8;
 
@@ -48,23 +48,26 @@ bool GapPoll::is_answer_large(const GapResponse& answer) const {
   if (is_unavailable && !position_.stored_bytes) return true;
   // A follower that archives what its upstreams prune takes their blocks in order, however many. After a snapshot it
   // would need their results too, and share its link with the new blocks. A validator must vote again soon instead.
-  if (!is_validator() && retention_.is_longer_than(answer.retention)) return false;
-  const std::uint64_t max_gap_bytes = std::max(context_.options.snapshot_sync_gap_bytes, snapshot_bytes_);
-  if (is_unavailable) return *position_.stored_bytes > max_gap_bytes;
-  if (answer.gap_bytes > max_gap_bytes) return true;
+  if (position_.prefers_blocks || (!is_validator() && retention_.is_longer_than(answer.retention))) return false;
+  const auto min_gap_bytes = static_cast<double>(std::max(context_.options.snapshot_sync_gap_bytes, snapshot_bytes_));
+  const double max_gap_bytes = std::max(
+      min_gap_bytes, position_.has_state ? kMinUnmeasuredGapFactor * static_cast<double>(answer.snapshot_bytes) : 0);
+  if (is_unavailable) return static_cast<double>(*position_.stored_bytes) > max_gap_bytes;
+  const auto gap_bytes = static_cast<double>(answer.gap_bytes);
+  if (gap_bytes > max_gap_bytes) return true;
 
   const Height after_height = std::min(position_.applied_height, answer.executed_height);
   const std::uint64_t height_count = count_heights({{after_height, answer.executed_height}});
-  const double cost_bytes =
-      static_cast<double>(answer.gap_bytes) + kHeightCostBytes * static_cast<double>(height_count);
+  const double cost_bytes = gap_bytes + CatchUpEstimator::kHeightCostBytes * static_cast<double>(height_count);
   // A smaller snapshot is faster on every link. A larger one is faster only if the link is not the limit.
   const bool is_snapshot_smaller = height_count >= kMinSnapshotGapHeights && answer.snapshot_bytes <= answer.gap_bytes;
-  if (is_snapshot_smaller && (is_urgent_ || cost_bytes > static_cast<double>(max_gap_bytes))) return true;
+  if (is_snapshot_smaller && ((is_urgent_ && gap_bytes <= min_gap_bytes) || cost_bytes > max_gap_bytes)) return true;
   const auto unstored_bytes = static_cast<double>(position_.unstored_bytes);
+  const RemainingBlocks blocks{answer.executed_height, gap_bytes + unstored_bytes,
+                               gap_bytes > min_gap_bytes ? gap_bytes : 0};
   return cost_bytes + unstored_bytes >
              kMinMeasuredGapFraction * static_cast<double>(context_.options.snapshot_sync_gap_bytes) &&
-         estimator_.is_snapshot_faster(answer.executed_height, static_cast<double>(answer.gap_bytes) + unstored_bytes,
-                                       answer.snapshot_bytes);
+         estimator_.is_snapshot_faster(blocks, answer.snapshot_bytes, position_.is_chain_waiting);
 }
 
 std::size_t GapPoll::count_large_answers() const {

@@ -13,6 +13,12 @@ struct CatchUpPosition {
   std::uint64_t unstored_bytes = 0;  // The window bytes of the blocks up to it that wait for execution or storage.
   // An estimate of the blocks above it that the node's own log holds, if that has the next one.
   std::optional<std::uint64_t> stored_bytes;
+  // The node has a state to continue from, so only a snapshot has the cost of a restore.
+  bool has_state = false;
+  // Nothing commits, so the quorum may need this node.
+  bool is_chain_waiting = false;
+  // Only blocks that peers lack then call for a snapshot.
+  bool prefers_blocks = false;
 };
 
 // Asks all peers how much log is missing and how large their snapshot is. The answers cannot be verified, so only their

@@ -121,10 +121,18 @@ bool SnapshotDownload::finish_check(Height height, PieceIndex index, bool is_val
   return true;
 }
 
+bool SnapshotDownload::is_delivered() const {
+  return height_ && unrequested_indexes_.empty() &&
+         std::ranges::all_of(pieces_, [](const auto& entry) { return entry.second.source.has_value(); });
+}
+
+double SnapshotDownload::get_verified_fraction() const {
+  return chunk_count_ > 0U ? static_cast<double>(count_verified_chunks()) / *chunk_count_ : 0;
+}
+
 std::string SnapshotDownload::describe_progress() const {
   if (!chunk_count_) return "snapshot: waiting for peers";
-  return fmt::format("snapshot: {} of {} chunks", *chunk_count_ - unrequested_indexes_.size() - pieces_.size(),
-                     *chunk_count_);
+  return fmt::format("snapshot: {} of {} chunks", count_verified_chunks(), *chunk_count_);
 }
 
 }  // namespace furrow::sync

@@ -40,6 +40,11 @@ class SnapshotDownload {
 
   [[nodiscard]] bool is_waiting_for_offers() const { return !height_; }
   [[nodiscard]] std::uint64_t get_verified_bytes() const { return verified_bytes_; }
+  // Whether execution has been sent every chunk, so that the restore may complete whatever sync does.
+  [[nodiscard]] bool is_delivered() const;
+  // From 0 to 1.
+  [[nodiscard]] double get_verified_fraction() const;
+  [[nodiscard]] MonotonicTime get_start_time() const { return start_time_; }
   [[nodiscard]] std::string describe_progress() const;
 
  private:
@@ -52,6 +57,9 @@ class SnapshotDownload {
   // The manifest has no index.
   using PieceIndex = std::optional<std::uint32_t>;
 
+  [[nodiscard]] std::size_t count_verified_chunks() const {
+    return *chunk_count_ - unrequested_indexes_.size() - pieces_.size();
+  }
   void request_pieces(NextDeadline& deadline);
   [[nodiscard]] Result<void> check_progress(NextDeadline& deadline);
   // Returns whether the check was of a piece of this download and passed.

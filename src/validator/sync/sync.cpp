@@ -171,7 +171,7 @@ class Sync final : public Component<SyncInput> {
     stored_header_ = commit.header;
     restored_height_ = commit.restored_height;
     is_commit_withheld_ = commit.is_withheld;
-    catch_up_.note_stored_height(stored_header_->height, now_);
+    catch_up_.note_stored_commit(commit, now_);
     server_.handle_commit(commit);
   }
 
