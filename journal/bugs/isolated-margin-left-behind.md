@@ -18,7 +18,8 @@ The first attempt read the subaccount only after the transfer, and ran closes in
 
 `retried_isolated_open_holds_two_margins` then showed that the first read misses an interrupted call's transfer in flight, so Python awaits that transfer.
 
-**Still open:** a failed order's margin stays as far as the position was below its initial margin, because the chain lets only the withdrawable amount leave. Refusing an opening call for such a position would close that.
+`failed_isolated_order_tops_up_losing_position` then lost 240 with a margin of 110: each failed order refilled the position to its initial margin, because the chain lets only the withdrawable amount leave.
+An opening call is now refused, before any transfer, if the position has no withdrawable amount. The transfer and the order cannot be one request, because two accounts sign them.
 
 ## Tests
 
@@ -26,4 +27,4 @@ The first attempt read the subaccount only after the transfer, and ran closes in
 
 ## Cost
 
-An opening call makes two more queries, or three after a stop-loss. Another program's margin still counts as old if it stays without a position throughout this call's transfer, and that program's order is then rejected.
+An opening call makes two more queries, or three after a stop-loss. A position below its initial margin needs a transfer of its own before it can grow. If the price takes it there during a failing call, that shortfall still stays. Another program's margin still counts as old if it stays without a position throughout this call's transfer, and that program's order is then rejected.

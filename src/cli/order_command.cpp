@@ -229,6 +229,13 @@ void open_isolated_position(load::Cluster& cluster, const OrderArguments& parent
   std::ignore = parse_slippage(arguments);  // An invalid option must precede the transfer.
   std::ignore = attach_exits(cluster, arguments, order);
   const auto old_account = query_account(cluster, arguments);
+  if (old_account && !old_account->positions.empty() && old_account->withdrawable_amount == 0) {
+    fail_command(
+        ExitCode::failure,
+        make_error("the isolated position in market {} has no withdrawable amount, so the margin of a failed order "
+                   "could not return; close it, or first transfer collateral to subaccount {}",
+                   order.market, exchange::kFirstIsolatedSubaccount + order.market.value));
+  }
   submit_for_account(cluster, parent_arguments, exchange::Transfer{read_account_key(arguments.account), margin});
   std::optional<AddedMargin> addition;
   if (old_account && !old_account->positions.empty()) addition = {order, margin};

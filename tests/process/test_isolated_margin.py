@@ -18,13 +18,15 @@ DOLLAR = 10**6
 LOTS = 10_000  # A quantity of 1.
 TYPESCRIPT_PROGRAM = """
 import { readFileSync } from "node:fs";
-const { library, genesisFile, keyFile, calls, ...options } = JSON.parse(process.argv[1]);
+const { library, genesisFile, keyFile, calls, market, ...options } = JSON.parse(process.argv[1]);
 const furrow = await import(library);
 const genesis = furrow.parseGenesis(readFileSync(genesisFile, "utf8"));
 const key = await furrow.Key.parseFile(readFileSync(keyFile, "utf8"));
 const client = new furrow.Client({ ...options, genesis, key });
 const startCall = (order) =>
-  order ? client.openIsolatedPosition(0, order[0], order[1], { margin: order[2] }) : client.closeIsolatedPosition(0);
+  order
+    ? client.openIsolatedPosition(market, order[0], order[1], { margin: order[2] })
+    : client.closeIsolatedPosition(market);
 try {
   await Promise.all(calls.map(startCall));
 } catch (error) {
@@ -54,7 +56,7 @@ class Trader:
         self.client_name, self.localnet, self.key_file, self.library = client_name, localnet, key_file, library
         self.observer, self.key = observer, furrow.load_key(key_file)
         self.subaccount_key = self.key.as_subaccount(furrow.FIRST_ISOLATED_SUBACCOUNT)
-        self.endpoints, self.query_timeout_s = list_endpoints(localnet), 30
+        self.endpoints, self.query_timeout_s, self.market = list_endpoints(localnet), 30, 0
 
     def run_calls(self, *calls):
         """Starts all calls at once. Returns the name of an error, or an empty string."""
@@ -72,8 +74,8 @@ class Trader:
 
             def run_call(order):
                 if order is None:
-                    return client.close_isolated_position(0)
-                return client.open_isolated_position(0, order[0], order[1], margin=order[2])
+                    return client.close_isolated_position(self.market)
+                return client.open_isolated_position(self.market, order[0], order[1], margin=order[2])
 
             try:
                 with ThreadPoolExecutor() as executor:
@@ -84,7 +86,12 @@ class Trader:
 
     def _run_with_typescript(self, calls):
         options = {"library": self.library, "genesisFile": self.localnet.genesis_file, "keyFile": self.key_file}
-        options |= {"calls": calls, "endpoints": self.endpoints, "queryTimeoutMs": 1000 * self.query_timeout_s}
+        options |= {
+            "market": self.market,
+            "calls": calls,
+            "endpoints": self.endpoints,
+            "queryTimeoutMs": 1000 * self.query_timeout_s,
+        }
         command = ["node", "--input-type=module", "--eval", TYPESCRIPT_PROGRAM, json.dumps(options, default=str)]
         return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=TIMEOUT_S, check=True).stdout.strip()
 
@@ -93,7 +100,7 @@ class Trader:
         arguments = ["close", "--isolated"]
         if order:
             arguments = ["market", "--side", order[0], "--quantity", order[1], "--isolated-margin", order[2]]
-        arguments += ["--market", 0, "--key", self.key_file, "--endpoints", ",".join(self.endpoints)]
+        arguments += ["--market", self.market, "--key", self.key_file, "--endpoints", ",".join(self.endpoints)]
         command = make_command("order", *arguments, "--genesis", self.localnet.genesis_file)
         exit_code = subprocess.run(command, timeout=TIMEOUT_S, check=False).returncode
         return {0: "", 10: "MarginTransferError"}.get(exit_code, f"exit code {exit_code}")
@@ -190,22 +197,27 @@ def test_repeated_call_holds_no_margin_of_an_interrupted_transfer(shared_localne
     assert run_with_proxies(shared_localnet, key, [proxy], open_twice).equity / DOLLAR == pytest.approx(200, abs=2)
 
 
-class AddedMarginError(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=AddedMarginError, reason="only the withdrawable amount can return")
-def test_failed_order_adds_no_margin_to_a_position_below_its_initial_margin(shared_localnet, client, key):
-    maker_key, market = furrow.load_key(shared_localnet.create_funded_key("seller", "10000")), client.get_market(1)
-    client.execute_actions(market.make_order("sell", "1000", "1"), key=maker_key).raise_for_rejection()
-    client.open_isolated_position(market, "buy", "1", margin="110")
-    prices = furrow.UpdateOraclePrices(time.time_ns() // 10**6, [market.make_oracle_price("980")])
-    for key_file in shared_localnet.description["oracle_key_files"]:
+def publish_price(localnet, client, market, price):
+    prices = furrow.UpdateOraclePrices(time.time_ns() // 10**6, [market.make_oracle_price(price)])
+    for key_file in localnet.description["oracle_key_files"]:
         client.execute_actions(prices, key=furrow.load_key(key_file)).raise_for_rejection()
-    wait_until(lambda: client.fetch_market(market).mark_price == 98_000, "the mark price falls")
-    account_key = key.as_subaccount(furrow.FIRST_ISOLATED_SUBACCOUNT + 1).owner
-    collateral = client.fetch_account(account_key).collateral
-    with pytest.raises(furrow.UnfilledOrderError):
-        client.open_isolated_position(market, "buy", "1", margin="200")
-    if client.fetch_account(account_key).collateral > collateral:
-        raise AddedMarginError
+    wait_until(lambda: client.fetch_market(market).mark_price == prices.prices[0].price, "the mark price follows")
+
+
+def test_failed_order_adds_no_margin_to_a_position_below_its_initial_margin(shared_localnet, trader, client):
+    trader.market = 1 + CLIENT_NAMES.index(trader.client_name)
+    trader.subaccount_key = trader.key.as_subaccount(furrow.FIRST_ISOLATED_SUBACCOUNT + trader.market)
+    market = client.get_market(trader.market)
+    maker_key = furrow.load_key(shared_localnet.create_funded_key(f"seller-{trader.market}", "10000"))
+    client.execute_actions(market.make_order("sell", "1000", "1"), key=maker_key).raise_for_rejection()
+    assert trader.run_calls(("buy", "1", "110")) == ""
+    publish_price(shared_localnet, client, market, "980")
+    size_and_equity = trader.fetch_subaccount()
+    error = trader.run_calls(("buy", "1", "200"))
+    assert trader.fetch_subaccount() == size_and_equity
+    assert error == ("exit code 1" if trader.client_name == "command" else "InvalidInputError")
+
+    client.execute_actions(furrow.Transfer(trader.subaccount_key.owner, 50 * DOLLAR)).raise_for_rejection()
+    client.execute_actions(market.make_order("sell", "980", "1"), key=maker_key).raise_for_rejection()
+    assert trader.run_calls(("buy", "1", "200")) == ""
+    assert trader.fetch_subaccount()[0] == 2 * LOTS

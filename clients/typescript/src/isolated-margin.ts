@@ -4,11 +4,12 @@
  */
 
 import type { Action, Side } from "./encoding/records.js";
-import { describeError, FurrowError } from "./errors.js";
+import { describeError, FurrowError, InvalidInputError } from "./errors.js";
 import { getMagnitude } from "./integers.js";
 import { checkResult, type MarketOrderResult } from "./market-orders.js";
 import { OutcomeUnknownError, type Result } from "./requests/outcomes.js";
 import type { Account } from "./state/results.js";
+import { FIRST_ISOLATED_SUBACCOUNT } from "./subaccounts.js";
 
 /** The order executed, with `result`, but its margin may not have returned to the parent. */
 export class MarginTransferError extends FurrowError {
@@ -45,6 +46,12 @@ export class IsolatedSubaccount {
     executeOrder: () => Promise<MarketOrderResult>,
   ): Promise<MarketOrderResult> {
     const account = await this.subaccount.fetchAccount();
+    if (account?.positions.length && account.withdrawableAmount === 0n) {
+      throw new InvalidInputError(
+        `the isolated position in market ${this.market} has no withdrawable amount, so the margin of a failed order ` +
+          `could not return; close it, or first transfer collateral to subaccount ${FIRST_ISOLATED_SUBACCOUNT + this.market}`,
+      );
+    }
     checkResult(await this.parent.executeActions({ type: "transfer", recipient: this.subaccount.key, amount: margin }));
     const result = await this.returnMarginOnFailure(margin, async () => {
       if (account?.positions.length === 0) await this.returnOldMargin(account.withdrawableAmount, margin);

@@ -67,6 +67,12 @@ class IsolatedSubaccount:
             if self._last_transfer:  # That of an interrupted call can still be in flight.
                 await asyncio.wait([self._last_transfer])
             account = await self._fetch_account(self._account_key)
+            if account and account.positions and account.withdrawable_amount == 0:
+                raise InvalidInputError(
+                    f"the isolated position in market {self._market} has no withdrawable amount, so the margin of a "
+                    f"failed order could not return; close it, or first transfer collateral to subaccount "
+                    f"{FIRST_ISOLATED_SUBACCOUNT + self._market}"
+                )
             transfer = Transfer(self._account_key, margin)
             self._last_transfer = asyncio.create_task(self._client.execute_actions(transfer, key=self._parent))
             (await asyncio.shield(self._last_transfer)).raise_for_rejection()
