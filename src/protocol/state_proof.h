@@ -41,6 +41,8 @@ class StateProofVerifier {
   [[nodiscard]] Result<void> add_part(StateProof part);
 
   [[nodiscard]] std::uint32_t get_next_part_index() const { return next_part_index_; }
+  // 0 before the first part.
+  [[nodiscard]] std::uint32_t get_part_count() const { return part_count_.value_or(0); }
   [[nodiscard]] bool is_complete() const { return next_part_index_ == part_count_; }
   // By index.
   [[nodiscard]] std::span<const state::StatePage> get_pages() const { return pages_; }

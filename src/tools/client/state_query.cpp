@@ -1,5 +1,8 @@
 #include "client/state_query.h"
 
+#include <deque>
+#include <future>
+
 #include "client/endpoint_race.h"
 #include "client/epoch_download.h"
 #include "client/node_status.h"
@@ -16,6 +19,41 @@ using enum QueryError::Kind;
 // A new process has no verified height to pass as `min_height`.
 constexpr std::string_view kLatestParameters = "latest=true&allow_stalled=true";
 constexpr Duration kFurtherPartsTimeout = std::chrono::minutes{2};
+
+// Downloads the further parts of a proof ahead of their use. With a round trip for each, a large account's proof would
+// be too old when it is complete.
+class PartDownloads {
+ public:
+  PartDownloads(const Endpoint& endpoint, std::string target, const std::stop_token& stop_token)
+      : endpoint_{endpoint},
+        target_{std::move(target)},
+        stop_callback_{stop_token, [this] { stop_source_.request_stop(); }} {}
+  PartDownloads(const PartDownloads&) = delete;
+  PartDownloads& operator=(const PartDownloads&) = delete;
+  ~PartDownloads() { stop_source_.request_stop(); }
+
+  // `index` is below `part_count`, and grows by one with each call.
+  [[nodiscard]] Result<json::Value> take_part(std::size_t index, std::size_t part_count) {
+    while (documents_.size() < std::min(kMaxConcurrentParts, part_count - index)) {
+      const std::string target = fmt::format("{}&part_index={}", target_, index + documents_.size());
+      documents_.push_back(std::async(std::launch::async, [this, target] {
+        return fetch_json(endpoint_, target, kDefaultHttpTimeout, kDefaultLookupTimeout, stop_source_.get_token());
+      }));
+    }
+    Result<json::Value> document = documents_.front().get();
+    documents_.pop_front();
+    return document;
+  }
+
+ private:
+  static constexpr std::size_t kMaxConcurrentParts = 16;
+
+  const Endpoint& endpoint_;
+  std::string target_;
+  std::stop_source stop_source_;
+  std::stop_callback<std::function<void()>> stop_callback_;
+  std::deque<std::future<Result<json::Value>>> documents_;  // Their destructors wait, so they are the last member.
+};
 
 // Parameters can be appended to the result.
 std::string format_proof_path(const exchange::StateQuery& state_query) {
@@ -175,11 +213,10 @@ class ProofQuery {
   [[nodiscard]] Result<exchange::StateAnswer, QueryError> finish_download(Download& download,
                                                                           const std::stop_token& stop_token) const {
     auto& [endpoint, header, verifier] = download;
+    PartDownloads downloads{endpoint, fmt::format("{}known_height={}", path_, header.height), stop_token};
     for (const MonotonicTime deadline = read_monotonic_time() + kFurtherPartsTimeout; !verifier.is_complete();) {
       const std::uint32_t index = verifier.get_next_part_index();
-      const auto document =
-          fetch_json(endpoint, fmt::format("{}known_height={}&part_index={}", path_, header.height, index),
-                     kDefaultHttpTimeout, kDefaultLookupTimeout, stop_token);
+      const auto document = downloads.take_part(index, verifier.get_part_count());
       if (!document) return QueryError{unavailable, document.error().message};
       // A node that no longer has the height sends part 0 of another one.
       const auto received_index = read_field<std::uint32_t>(document, "/proof/part_index");

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import deque
 from collections.abc import AsyncIterator, Callable
 from contextlib import ExitStack, asynccontextmanager, suppress
 from typing import Any, TypeVar
@@ -22,6 +23,8 @@ from furrow.transport import StaleAnswerError, Transport, get_max_commit_age_ms
 
 # Further queries wait, because a backlog in this process would make every endpoint seem to time out.
 MAX_CONCURRENT_REQUESTS = 256
+# Of one proof. With a round trip for each part, a large account's would be too old when it is complete.
+MAX_CONCURRENT_PARTS = 16
 # After this long, a query mostly waits for endpoints, and no longer delays the start of another.
 MAX_CAPACITY_HOLD_S = 2.0
 # Besides a block interval, a node needs this long for the next copy of a book, or to poll its peers for their height.
@@ -205,9 +208,20 @@ class QueryRunner:
         if not self.verifier.is_enabled:  # Only the certificate shows which epoch's parameters value the state.
             await self.transport.epoch_downloader.prepare_certificates(endpoint, [frame.finality.certificate])
         assembler = StateAssembler(self.verifier)
-        with self.transport.track_download(endpoint):
-            while (state := assembler.add_part(frame)) is None:
-                frame = await fetch_part(known_height=assembler.height, part_index=assembler.part_count)
-                if frame.proof.part_index == 0:
-                    raise StaleAnswerError(f"the node no longer has the state of height {assembler.height}")
-        return state
+        downloads: deque[asyncio.Task[StateFrame]] = deque()
+        try:
+            with self.transport.track_download(endpoint):
+                while (state := assembler.add_part(frame)) is None:
+                    end_index = min(assembler.part_count + MAX_CONCURRENT_PARTS, frame.proof.part_count)
+                    downloads.extend(
+                        asyncio.create_task(fetch_part(known_height=assembler.height, part_index=index))
+                        for index in range(assembler.part_count + len(downloads), end_index)
+                    )
+                    frame = await downloads.popleft()
+                    if frame.proof.part_index == 0:
+                        raise StaleAnswerError(f"the node no longer has the state of height {assembler.height}")
+            return state
+        finally:
+            for download in downloads:
+                download.cancel()
+            await asyncio.gather(*downloads, return_exceptions=True)

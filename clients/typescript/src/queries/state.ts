@@ -4,11 +4,14 @@ import { bytesToHex } from "../encoding/bytes.js";
 import { decodeValue } from "../encoding/decoder.js";
 import type { AccountQuery, BookQuery, MarketQuery, StateFrame, TotalsQuery } from "../encoding/records.js";
 import { ProofError, ProtocolError } from "../errors.js";
+import { createChildController } from "../network/abort.js";
 import type { Endpoints } from "../network/endpoints.js";
-import { fetchBytes, formatUrl, type Parameters } from "../network/http.js";
+import { chunkListeners, fetchBytes, formatUrl, type Parameters } from "../network/http.js";
 import { ProvenState } from "../state/proven-state.js";
 
 const MAX_PART_COUNT = 8192;
+/** With a round trip for each part, a large account's proof would be too old when it is complete. */
+const MAX_CONCURRENT_PARTS = 16;
 
 export type Query = AccountQuery | BookQuery | MarketQuery | TotalsQuery;
 
@@ -46,10 +49,7 @@ export async function fetchStateFrom(
   endpoints.checkFreshness(content, startMs, parameters.min_height);
   const { partCount } = frame.proof;
   if (partCount > MAX_PART_COUNT) throw new ProofError(`partCount ${partCount} exceeds ${MAX_PART_COUNT}`);
-  for (let partIndex = 1; partIndex < partCount; partIndex++) {
-    const part = await fetchFrame(url, query, { known_height: state.block.height, part_index: partIndex }, signal);
-    state.pages.addPages(part.proof.multiproof);
-  }
+  if (partCount > 1) await addFurtherParts(state, url, query, partCount, signal);
   // Many orders take long to download. They are still current if the account has had no event since.
   if (query.type === "account" && query.includeOrders && !endpoints.isCurrent(content, Date.now())) {
     const laterParameters = { min_height: content.height, latest: false };
@@ -66,6 +66,24 @@ export async function fetchStateFrom(
   endpoints.checkFreshness(content, Date.now());
   endpoints.checkLocalClock(content);
   return state;
+}
+
+async function addFurtherParts(state: ProvenState, url: string, query: Query, partCount: number, signal: AbortSignal) {
+  const controller = createChildController(signal);
+  const chunkListener = chunkListeners.get(signal);
+  if (chunkListener) chunkListeners.set(controller.signal, chunkListener);
+  let nextIndex = 1;
+  const downloadParts = async () => {
+    while (nextIndex < partCount) {
+      const parameters = { known_height: state.block.height, part_index: nextIndex++ };
+      state.pages.addPages((await fetchFrame(url, query, parameters, controller.signal)).proof.multiproof);
+    }
+  };
+  try {
+    await Promise.all(Array.from({ length: MAX_CONCURRENT_PARTS }, downloadParts));
+  } finally {
+    controller.abort();
+  }
 }
 
 async function fetchFrame(url: string, query: Query, parameters: Parameters, signal: AbortSignal): Promise<StateFrame> {
