@@ -28,11 +28,15 @@ A third review, now in `ccxt-cancels.test.js` and `ccxt-conventions.test.js`, fo
 - With `settings.trustedEpochId`, any change of a setting made every call throw `unknown option`, because that option reached `resolveSettings`. It now goes only to the client's constructor, and a changed id opens another client, as a changed chain id does.
 - A removed endpoint kept getting orders, because its connection stayed the target. `Sender.requireTarget` now drops a target that is not among the endpoints.
 
+That left the symbol ignored whenever the lookup took over 1 s. Now a late or failed lookup lets the cancel proceed only if this instance's last result or proof showed the order in that market. A rejected duplicate is neither.
+Any other cancel waits for the lookup, and fails with it: the error says that a cancel without a symbol needs none. `ccxt-cancels.test.js` had asserted that such a cancel is sent unchecked.
+
 ## Tests
 
 `clients/typescript/test/localnet/ccxt-conventions.test.js`, `ccxt-cancels.test.js`, and the last test of `test/unit/ccxt-paging.test.js`.
 
 ## Cost
 
-A cancel with a symbol and an id that the instance has not generated waits for one query, or two for a trigger order. If they stall, it waits 1 s by default, and its symbol is not checked.
+A cancel with a symbol and an id that the instance has not generated waits for one query, or two for a trigger order. If they stall, it waits 1 s by default for an order that it has seen in that market, and otherwise fails with them.
+No action names both a market and an id, so another program that reuses the id in another market after the last check still loses that order.
 Each cache holds up to 100,000 orders.

@@ -9,20 +9,10 @@ import type { Endpoints } from "../network/endpoints.js";
 import { fetchBytes, formatUrl } from "../network/http.js";
 import { fetchPage, type History } from "../queries/history.js";
 import type { Range } from "./arguments.js";
-import {
-  allowMissingHistory,
-  fetchRetainedPage,
-  iterateAscending,
-  type PartialRead,
-  takeEarliestRows,
-  takeLatestRows,
-} from "./paging.js";
-
-const STAMPS_SHAPE = { blocks: [{ height: "u64", timeMs: "u64" }], nextCursor: "u64?" } as const;
-const EVENTS_PER_STAMP_PAGE = 1000;
+import { allowMissingHistory, iterateAscending, takeEarliestRows, takeLatestRows } from "./paging.js";
+import { readStamps, type Stamp, type StampCache } from "./stamps.js";
 
 type Block = BlockEvents<Fill>;
-type Stamp = Pick<Block, "height" | "timeMs">;
 
 /** Returns the proven time of the first block at or above `height`, or null if the node lacks that. */
 function fetchBlockTime(endpoints: Endpoints, height: bigint): Promise<bigint | null> {
@@ -55,11 +45,11 @@ async function isHeightBefore(endpoints: Endpoints, height: bigint, timeMs: numb
 export class FillReader {
   private latestPage: ReturnType<typeof fetchPage> | undefined;
 
-  /** With `isSeekable`, the nodes take any height as the cursor of `history`. */
+  /** Without `stampCache`, the nodes take any height as the cursor of `history`. */
   constructor(
     private readonly endpoints: Endpoints,
     private readonly history: History,
-    private readonly isSeekable: boolean,
+    private readonly stampCache: StampCache | null,
     private readonly convertBlock: (block: Block) => ccxt.Trade[],
   ) {}
 
@@ -73,6 +63,7 @@ export class FillReader {
     let height = this.history.lastHeight;
     for await (const stamp of this.iterateStamps(until + 1)) {
       if (await this.isProven(stamp)) height = stamp.height;
+      else this.stampCache?.clearStamps();
       break;
     }
     for await (const block of this.iterateBlocks(height, until === Infinity ? undefined : 0)) {
@@ -92,7 +83,10 @@ export class FillReader {
     for await (const stamp of this.iterateStamps(since)) {
       if (++blockCount <= chunkLength && stamp.timeMs <= until) continue;
       const blocks = await readChunk(stamp.height).catch(ignoreFalseStamp);
-      if (!blocks?.length) break;
+      if (!blocks?.length) {
+        this.stampCache?.clearStamps();
+        break;
+      }
       // A later block can have the time of the last one, which the next chunk therefore reads again.
       startMs = Number(blocks.at(-1)?.timeMs);
       yield convertBlocks(blocks, startMs);
@@ -139,24 +133,14 @@ export class FillReader {
     if (startMs === Infinity || lastHeight <= endHeight) return;
     const page = await this.readPage(lastHeight).catch(() => null); // `iterateBlocks` handles the same error.
     if (!page?.blocks.every(({ timeMs }) => timeMs >= startMs)) return;
-    const readRange = (start: number, end: number) => this.readStamps(start, end, startMs);
-    for await (const stamps of iterateAscending(Number(endHeight) + 1, Number(page.nextHeight) + 1, readRange))
-      yield* stamps;
-  }
-
-  private async readStamps(start: number, end: number, startMs: number): Promise<PartialRead<Stamp>> {
-    const rows: Stamp[] = [];
-    let coveredStart = end;
-    do {
-      const cursor = coveredStart - 1;
-      const parameters = { cursor, events: false, limit: EVENTS_PER_STAMP_PAGE };
-      const page = await fetchRetainedPage(this.endpoints, STAMPS_SHAPE, this.history.path, parameters);
-      const stamps = page?.blocks.filter(({ height, timeMs }) => height >= start && timeMs >= startMs) ?? [];
-      rows.push(...stamps);
-      const hasEarlierStamps = page?.nextCursor && page.nextCursor < cursor && stamps.length === page.blocks.length;
-      coveredStart = hasEarlierStamps ? Number(page.nextCursor) + 1 : start;
-    } while (!this.isSeekable && coveredStart > start);
-    return { rows, coveredStart };
+    const [{ endpoints }, { path }] = [this, this.history];
+    const heights: [number, number] = [Number(endHeight) + 1, Number(page.nextHeight) + 1];
+    if (this.stampCache) {
+      yield* await this.stampCache.listStamps(endpoints, path, heights, startMs);
+      return;
+    }
+    const readRange = (start: number, end: number) => readStamps(endpoints, path, [start, end], startMs);
+    for await (const stamps of iterateAscending(...heights, readRange)) yield* stamps;
   }
 }
 

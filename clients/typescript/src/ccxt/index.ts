@@ -6,7 +6,7 @@ import { bytesToHex } from "../encoding/bytes.js";
 import type { Action, Fill, RejectReason, Side } from "../encoding/records.js";
 import type { Market } from "../market.js";
 import { ActionRejectedError } from "../market-orders.js";
-import { HistoryUnavailableError } from "../errors.js";
+import { HistoryUnavailableError, UnavailableError } from "../errors.js";
 import { CANDLE_INTERVALS, type OrderStatus } from "../queries/unverified.js";
 import type { Result } from "../requests/outcomes.js";
 import {
@@ -103,28 +103,38 @@ async function cancelByClientOrderId(context: Context, clientOrderId: bigint, is
 
 /** True only with a proof. The unverified status avoids the download of all open orders for a correct `market`. */
 async function isOpenInOtherMarket(context: Context, clientOrderId: bigint, market: Market): Promise<boolean> {
+  const status = await fetchPlacedOrderStatus(context, clientOrderId).catch((error: unknown) => {
+    // An open order has a status, so only the absence of one needs the history.
+    if (error instanceof HistoryUnavailableError) return null;
+    throw error;
+  });
+  if (status?.status === "open" && status.market === market.index) return false;
   const isInOtherMarket = (order: { clientOrderId: bigint; market: number }) =>
     order.clientOrderId === clientOrderId && order.market !== market.index;
-  const order = await fetchPlacedOrderStatus(context, clientOrderId).catch(() => null);
-  if (order?.status === "open" && order.market === market.index) return false;
   if ((await context.fetchOwnAccount()).triggerOrders.some(isInOtherMarket)) return true;
-  return order?.status === "open" && (await context.client.fetchOpenOrders()).orders.some(isInOtherMarket);
+  return status?.status === "open" && (await context.client.fetchOpenOrders()).orders.some(isInOtherMarket);
 }
 
 /**
- * No cancel action names a market, and another program can reuse any id but a random one. A cancel must not depend on
- * a query, so it proceeds if the lookup fails or exceeds its timeout.
+ * No cancel action names a market, and another program can reuse any id but a random one. The cancel of an order that
+ * this instance has last seen in `market` proceeds if the lookup fails or exceeds its timeout. Any other needs the lookup.
  */
 async function checkCancelMarket(context: Context, clientOrderId: bigint, market: Market): Promise<void> {
   if (context.orders.marketsByRandomId.get(clientOrderId) === market.index) return;
+  const lookups = [isOpenInOtherMarket(context, clientOrderId, market)];
+  const isKnownInMarket = context.orders.provenMarkets.get(clientOrderId) === market.index;
   const { failoverTimeoutMs } = context.client.endpoints.settings;
   const timeoutMs = Math.min(failoverTimeoutMs, context.timeoutMs) / CANCEL_LOOKUP_TIMEOUT_DIVISOR;
   let timer: ReturnType<typeof setTimeout> | undefined;
-  const timeout = new Promise<false>((resolve) => (timer = setTimeout(resolve, timeoutMs, false)));
-  const isMismatch = await Promise.race([
-    isOpenInOtherMarket(context, clientOrderId, market).catch(() => false),
-    timeout,
-  ]);
+  if (isKnownInMarket) lookups.push(new Promise((resolve) => (timer = setTimeout(resolve, timeoutMs, false))));
+  const isMismatch = await Promise.race(lookups).catch((error: unknown) => {
+    if (isKnownInMarket) return false;
+    if (!(error instanceof UnavailableError)) throw error;
+    throw new ccxt.ExchangeNotAvailable(
+      `furrow: no cancel was sent, because the market of order ${clientOrderId} is unknown; ` +
+        `omit the symbol to cancel it in any market: ${error.message}`,
+    );
+  });
   clearTimeout(timer);
   if (isMismatch) throw new ccxt.InvalidOrder(`furrow: the open order ${clientOrderId} is not in ${market.symbol}`);
 }

@@ -3,6 +3,7 @@
 import type { TriggerOrderInfo } from "../encoding/records.js";
 import type { TriggerRecord } from "../queries/unverified.js";
 import type { Result } from "../requests/outcomes.js";
+import { StampCache } from "./stamps.js";
 
 const MAX_ENTRY_COUNT = 100_000;
 
@@ -20,6 +21,8 @@ export class OrderCache {
   readonly knownOrders = new BoundedMap<bigint, { isTrigger: boolean }>();
   /** By each client order id that this instance has generated, the index of its market. */
   readonly marketsByRandomId = new BoundedMap<bigint, number>();
+  /** By client order id, the index of the market in which a result or a proof has last shown it. */
+  readonly provenMarkets = new BoundedMap<bigint, number>();
   /** By order id. */
   readonly orderTimesMs = new BoundedMap<bigint, bigint>();
   /** By order id, the trigger order that has placed it. */
@@ -35,16 +38,19 @@ export class OrderCache {
   readonly firedTriggerIds = new BoundedMap<bigint, true>();
   /** By the order id of each of `previousFirings` that has a fill. */
   readonly firingNotionals = new BoundedMap<bigint, bigint | null>();
+  readonly fillStamps = new StampCache();
   /** The running search for the history of open orders. It can outlast the call that has started it. */
   historySearch: Promise<unknown> | undefined;
 
   recordResult({ events, timeMs }: Result): void {
     for (const event of events) {
       if (event.type === "trigger_order_placed") {
+        this.provenMarkets.set(event.order.clientOrderId, event.order.market);
         this.triggerTimesMs.set(event.order.triggerId, timeMs);
         this.previousFirings.set(event.order.triggerId, null);
       }
       if (event.type !== "order_placed" && event.type !== "order_replaced") continue;
+      this.provenMarkets.set(event.clientOrderId, event.market);
       if (event.type === "order_placed" || event.orderId !== event.oldOrderId)
         this.orderTimesMs.set(event.orderId, timeMs);
     }

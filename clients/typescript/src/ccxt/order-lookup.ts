@@ -39,8 +39,10 @@ export async function fetchOpenOrders(context: Context): Promise<OpenOrders> {
   const account = await context.fetchOwnAccount();
   const { orders } = await context.client.fetchOpenOrders();
   orders.sort((first, second) => Number(first.orderId - second.orderId));
-  for (const order of [...account.triggerOrders, ...orders])
+  for (const order of [...account.triggerOrders, ...orders]) {
     context.orders.knownOrders.set(order.clientOrderId, { isTrigger: "triggerId" in order });
+    context.orders.provenMarkets.set(order.clientOrderId, order.market);
+  }
   const restingIds = new Set(orders.map(({ clientOrderId }) => clientOrderId));
   const triggerOrders = account.triggerOrders
     .filter(({ clientOrderId }) => !restingIds.has(clientOrderId))

@@ -120,7 +120,7 @@ export class ExchangeQueries extends ConnectedExchange {
     return this.runCall(async (context) => {
       const [range, { endpoints }] = [parseRowRange(since, limit, params), context.client];
       const history = await fetchTradeHistory(endpoints, (await this.resolveMarket(context, symbol)).index);
-      return new FillReader(endpoints, history, true, ({ events, timeMs }) =>
+      return new FillReader(endpoints, history, null, ({ events, timeMs }) =>
         events.map((fill) => context.converter.convertTrade(fill, timeMs)),
       ).selectTrades(range);
     });
@@ -135,10 +135,14 @@ export class ExchangeQueries extends ConnectedExchange {
     return this.runCall(async (context) => {
       const [range, market] = [parseRowRange(since, limit, params), await this.findMarket(context, symbol)];
       const account = await context.fetchOwnAccount();
-      return new FillReader(context.client.endpoints, makeFillHistory(account), false, ({ events, timeMs }) =>
-        events
-          .filter((fill) => !market || fill.market === market.index)
-          .map((fill) => context.converter.convertTrade(fill, timeMs, account.id)),
+      return new FillReader(
+        context.client.endpoints,
+        makeFillHistory(account),
+        context.orders.fillStamps,
+        ({ events, timeMs }) =>
+          events
+            .filter((fill) => !market || fill.market === market.index)
+            .map((fill) => context.converter.convertTrade(fill, timeMs, account.id)),
       ).selectTrades(range);
     });
   }

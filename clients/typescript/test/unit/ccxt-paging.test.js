@@ -5,6 +5,7 @@ import { CandleReader } from "../../dist/ccxt/candles.js";
 import { OrderCache } from "../../dist/ccxt/order-cache.js";
 import { loadOrderTimes } from "../../dist/ccxt/order-lookup.js";
 import { selectStatementRows } from "../../dist/ccxt/paging.js";
+import { StampCache } from "../../dist/ccxt/stamps.js";
 import { HistoryUnavailableError } from "../../dist/errors.js";
 
 const MINUTE_MS = 60_000;
@@ -139,6 +140,31 @@ test("the placement times of old orders take few requests", async (context) => {
   assert.ok(requestCount < 200, `requestCount is ${requestCount}`);
   await loadTimes();
   assert.equal(fetch.mock.callCount(), requestCount);
+});
+
+test("a download of an account's fills reads each stamp once, in either direction", async (context) => {
+  const blocks = makeRows(20_000).map(({ id, timestamp }) => ({ height: 3 * id + 1, time_ms: timestamp }));
+  const endpoints = mockEndpoints(context, (parameters) => {
+    const end = (Number(parameters.get("cursor")) + 2) / 3;
+    assert.ok(Number.isInteger(end), "the cursor has no fill");
+    const start = Math.max(0, end - parameters.get("limit"));
+    return { blocks: blocks.slice(start, end).reverse(), next_cursor: blocks[start - 1]?.height ?? null };
+  });
+  const indexes = Array.from({ length: 100 }, (_, index) => 150 * index);
+  for (const startIndexes of [indexes, indexes.toReversed()]) {
+    const cache = new StampCache();
+    fetch.mock.resetCalls();
+    for (const [callIndex, startIndex] of startIndexes.entries()) {
+      // The account has further fills before every tenth call.
+      const knownBlocks = blocks.slice(0, 15_000 + 500 * Math.floor(callIndex / 10));
+      const [startMs, heights] = [blocks[startIndex].time_ms, [1, knownBlocks.at(-1).height + 1]];
+      assert.deepEqual(
+        Array.from(await cache.listStamps(endpoints, "/fills", heights, startMs), ({ height }) => Number(height)),
+        knownBlocks.filter((block) => block.time_ms >= startMs).map(({ height }) => height),
+      );
+    }
+    assert.equal(fetch.mock.callCount(), 15 + 9);
+  }
 });
 
 test("with require, the class and its errors derive from ccxt's build for require", async () => {
