@@ -1,7 +1,8 @@
-/** A cancel of the ccxt class depends on no query, cache or setting, also after its call has timed out. */
+/** A cancel of the ccxt class depends on no setting, and on a query only for an order whose market is unknown. */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import ccxt from "ccxt";
 import { assertMembers, openExchange, openFundedExchange, options } from "./ccxt-support.js";
 import { endpoints, startProxy } from "./support.js";
@@ -48,15 +49,37 @@ test("undecided cancels remove an edited order and a trigger order", async (cont
   await assertOpenIdsAfterOrder(exchange, ["9"]);
 });
 
-test("a cancel works while queries fail, for an unknown id and for one that has changed its market", async (context) => {
+test("while queries fail, a cancel needs no symbol, or the one in which the instance has seen its order", async (context) => {
   const exchange = await openFundedExchange(context);
   const other = openExchange(context, { privateKey: exchange.privateKey });
   await exchange.createLimitBuyOrder(OTHER_SYMBOL, 1, 900, { clientOrderId: 7 });
   await exchange.cancelOrder("7");
+  await other.createLimitBuyOrder(SYMBOL, 1, 900, { clientOrderId: 10 });
+  await exchange.fetchOpenOrders();
+  await exchange.createLimitBuyOrder(SYMBOL, 1, 900, { clientOrderId: 9 });
   for (const clientOrderId of [7, 8]) await other.createLimitBuyOrder(SYMBOL, 1, 900, { clientOrderId });
   exchange.options.settings = { ...options.settings, queryTimeoutMs: 100 };
   context.mock.method(globalThis, "fetch", () => Promise.reject(new Error("queries are unavailable")));
-  for (const id of ["7", "8"]) assertMembers(await exchange.cancelOrder(id, SYMBOL), { status: "canceled" });
+  for (const id of ["7", "8"]) await assert.rejects(exchange.cancelOrder(id, SYMBOL), /omit the symbol/);
+  await assert.rejects(exchange.cancelOrder("9", OTHER_SYMBOL), ccxt.ExchangeNotAvailable);
+  for (const id of ["7", "8"]) assertMembers(await exchange.cancelOrder(id), { status: "canceled" });
+  for (const id of ["9", "10"]) assertMembers(await exchange.cancelOrder(id, SYMBOL), { status: "canceled" });
+});
+
+test("a slow lookup does not permit a cancel in another market", async (context) => {
+  const other = await openFundedExchange(context);
+  await other.createLimitBuyOrder(SYMBOL, 1, 900, { clientOrderId: 7 });
+  await other.createTriggerOrder(SYMBOL, "market", "buy", 1, undefined, 1500, { clientOrderId: 8 });
+  const exchange = openExchange(context, { privateKey: other.privateKey });
+  await exchange.loadMarkets();
+  exchange.options.settings = { ...options.settings, failoverTimeoutMs: 3000 };
+  const fetchAtOnce = fetch;
+  context.mock.method(globalThis, "fetch", async (url, init) => {
+    if (/\/orders\/\d/.test(url)) await setTimeout(1100);
+    return fetchAtOnce(url, init);
+  });
+  await Promise.all(["7", "8"].map((id) => assert.rejects(exchange.cancelOrder(id, OTHER_SYMBOL), ccxt.InvalidOrder)));
+  assert.equal((await other.fetchOpenOrders()).length, 2);
 });
 
 test("a rejected duplicate id does not permit a cancel in its market", async (context) => {
