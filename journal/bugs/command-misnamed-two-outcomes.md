@@ -7,4 +7,6 @@ proofs have activated one that it lacks. An endpoint cannot cause that without s
 Cost: an outdated command also refuses a state whose layout is unchanged, as Python does, because the valuation may differ.
 
 **Renewed cancels.** The message for an unknown outcome had the first version's id and expiry, although a later version could have executed, or still execute. It now has every id with an action, and the last expiry. Test:
-`OutcomeDescriptionTest`. The notice after a signal still names only the first id. Python's error holds the request itself, whose versions include the renewals.
+`OutcomeDescriptionTest`. The notice after a signal names one id, which was listed as a known issue. But no command renews a cancel: one of only cancels has no session and keeps its bytes, and
+any other has one action in a session of its own, so its only further version is a no-op. A handler for further ids was written, could not be triggered, and was dropped.
+`test_retried_cancel_keeps_the_id_that_an_interruption_names` guards that. Python's error holds the request itself, whose versions include the renewals.

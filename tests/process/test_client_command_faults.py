@@ -77,6 +77,27 @@ def test_interrupted_command_has_given_the_request_id(shared_localnet, start_pro
     assert signal_number == signal.SIGKILL or "it may have executed" in errors
 
 
+def test_retried_cancel_keeps_the_id_that_an_interruption_names(shared_localnet, start_proxy, key_file, client):
+    request_ids = []
+
+    class RefusingProxy(Proxy):
+        async def forward_client_frame(self, frame, upstream, socket):
+            for encoded in getattr(frame, "requests", []):
+                request_ids.append(decode_request(client.chain_id, encoded).request_id)
+                await self.forward_server_frame(frames.RefusedFrame(request_ids[-1:], "overloaded", 10, ""), socket)
+
+    options = ("--key", key_file, "--localnet", shared_localnet.directory, "--endpoints", start_proxy(RefusingProxy()))
+    command = make_command("order", "cancel", "--all", *options, "--lifetime-ms", 55_000)
+    with subprocess.Popen(["env", "--default-signal", *command], stderr=subprocess.PIPE, text=True) as process:
+        try:
+            wait_until(lambda: len(request_ids) > 3, "the cancel is retried")
+        finally:
+            process.send_signal(signal.SIGINT)
+        errors = process.communicate(timeout=TIMEOUT_S)[1]
+    (request_id,) = set(request_ids)
+    assert f"request {request_id.hex()} was interrupted" in errors
+
+
 def test_committed_withdrawal_succeeds_with_a_full_standard_output(shared_localnet, key_file):
     command = make_command(
         "order", "withdraw", "--amount", 1, "--key", key_file, "--localnet", shared_localnet.directory
