@@ -66,3 +66,12 @@ The wrong guess was that a wait of one lifetime at the start is harmless. It bro
 
 No request waits now, and no lifetime changes. The owner's results in the first 3 s cost one query, and wait out the 3 s if the account has a trade key. The result of a request of only cancels with a revocation does not wait, because the next call can revoke another stolen key. Numbers take 9 bytes.
 What remains: a request of another key than the first result's only expires, unless it is a trade key's order and the result is the owner's, of no revocation. An export or a batch with cancels also only expires.
+
+No client can remove that remainder and still answer promptly. An old request stops being executable in only three ways: it expires, a higher number executes in its session, or its key is revoked.
+
+- Only its signer can advance a session, and a restarted program need not hold the old run's other keys. To revoke them would end other programs too.
+- An exported cancel must outlast every later request of its own run, so no session of that run may cover it, nor may two exports share one. Each needs a session of its own, and a restarted program has no list of those.
+  The chain has none either, because a session has no record before its first request executes.
+
+So the first result would have to wait for the expiry, 20 s. The 3 s that the owner's results wait are the same argument for orders: a cancel's result that came sooner could be followed by an old order of a trade key.
+A fix needs a new action on the chain, by which any key of an account ends all requests with a given tag that were signed before it. That changes the encoding of requests, and is a feature.

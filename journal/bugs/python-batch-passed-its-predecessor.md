@@ -9,4 +9,8 @@ The first fix then sent the cancels of all the ended requests alone. A test of t
 Now only a request with other actions, whose predecessor is proven to have executed, has its cancels sent alone, before any later request.
 `test_expired_batch_sends_no_cancel` and `test_only_the_first_failed_request_of_a_batch_has_its_cancels_sent` show that.
 
-`test_noop_of_a_batch_ends_the_successors_of_an_abandoned_request_and_not_its_predecessors` fails without the fix. The cancels of a failed batch take two commits instead of one.
+`test_noop_of_a_batch_ends_the_successors_of_an_abandoned_request_and_not_its_predecessors` fails without the fix.
+
+## Cost
+
+The cancels of a failed batch take two commits instead of one, and those of its later requests are not sent. A batch has at most 131,071 requests, and each of its numbers takes 9 bytes instead of 1 to 3. A batch that succeeds sends no further request.
