@@ -5,6 +5,7 @@ from contextlib import ExitStack
 
 import pytest
 
+from localnet import wait_until
 from test_upgrade import OldNetwork
 
 
@@ -27,3 +28,15 @@ def test_validators_resume_with_the_certified_result(network):
 
 def test_inspect_replays_the_certified_result(network):
     assert json.loads(network.run_inspect("validator-0", "verify", "--replay"))["is_valid"]
+
+
+@pytest.mark.parametrize("network", ["stopped_network_of_two_traders"], indirect=True)
+def test_validator_without_the_results_waits_for_a_peer(network):
+    for path in (network.directory / "validator-0/data").glob("*.results"):
+        path.unlink()
+    node = network.start_node("validator-0", writes_log_file=True)
+    wait_until(lambda: "waiting for a peer that has the certified results" in node.log_file.read_text(), "it waits")
+    for index in (1, 2):
+        network.start_node(f"validator-{index}")
+    node.wait_until_ready(network.last_height + 10)
+    assert node.fetch_json(f"/v1/accounts/{network.expected['owner']}")["collateral"] == network.expected["collateral"]

@@ -67,10 +67,11 @@ class OldNetwork:
         for path in [self.directory / "peers.json", *self.directory.glob("*/node.toml")]:
             path.write_text(re.sub(r"127\.0\.0\.1:\d+", replace_address, path.read_text()))
 
-    def start_node(self, name: str) -> Validator:
+    def start_node(self, name: str, writes_log_file: bool = False) -> Validator:
         directory = self.directory / name
         command = make_command("node", "--config", directory / "node.toml")
-        process = self._stack.enter_context(subprocess.Popen(command))
+        log = self._stack.enter_context((directory / "node.log").open("wb")) if writes_log_file else None
+        process = self._stack.enter_context(subprocess.Popen(command, stderr=log))
         gateway = tomllib.loads((directory / "node.toml").read_text())["gateway"]
         urls = {"api_url": f"http://{gateway['listen_address']}", "admin_url": f"http://{gateway['admin_address']}"}
         node = Validator(
