@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "consensus/certificates.h"
@@ -172,6 +173,16 @@ TEST_F(HistoryRuleTest, RefusesToReplaceOneOfTheLastTwoHolders) { EXPECT_FALSE(i
 TEST_F(HistoryRuleTest, ReplacesAValidatorThatIsNoHolder) { EXPECT_TRUE(is_replacement_accepted(1, {0, 1})); }
 
 TEST_F(HistoryRuleTest, FaultyValidatorsAloneCauseNoRefusal) { EXPECT_TRUE(is_replacement_accepted(2, {0})); }
+
+// Expected to fail: a known issue. A voter cannot verify which peers prune, so only leaders protect the last archive.
+TEST_F(HistoryRuleTest, RefusesToReplaceTheLastArchive) {
+  for (std::size_t index = 0; index < 3; ++index)
+    send_message(index, SyncPeerMessage{SyncRequest{1, HistoryRequest{}}});
+  const PeerIndex archive = get_subject().get_validator();
+  ASSERT_EQ(get_subject().get_view().sync.archive_validators, std::vector{archive});
+  const Block block = propose_closing_block({parent_qc}, EpochEnd{operators.sign_key_change(archive, false)});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(find_vote(block)), "find_vote");
+}
 
 TEST_F(BoundaryRuleTest, RefusesToActivateARulesVersionThatItLacks) {
   const EpochEnd activation{operators.sign_operation(ActivateRules{kRulesVersion + 1, 3})};
