@@ -104,7 +104,7 @@ TEST(SnapshotScheduleTest, ByteLimitIsCheckedOncePerPeriodAtThePhase) {
   EXPECT_THAT(start_times_s, ::testing::ElementsAre(45, 65, 85));
 }
 
-TEST(SnapshotScheduleTest, ContentionMakesSnapshotsRarerButDoesNotStopThem) {
+TEST(SnapshotScheduleTest, ContentionMakesSnapshotsRarerUpToTheLimitOnActions) {
   const auto list_start_times = [](std::uint32_t actions_per_s) {
     std::uint64_t time_s = 1;
     SnapshotSchedule schedule{{.is_cpu_contended = [&] { return time_s < 52; }}, 0, {}};
@@ -117,8 +117,8 @@ TEST(SnapshotScheduleTest, ContentionMakesSnapshotsRarerButDoesNotStopThem) {
     }
     return start_times_s;
   };
-  EXPECT_THAT(list_start_times(20'000), ::testing::ElementsAre(5, 25, 45, 55, 60));
-  EXPECT_THAT(list_start_times(100'000), ::testing::ElementsAre(4, 20, 36, 52, 55, 59, 60));
+  EXPECT_THAT(list_start_times(10'000), ::testing::ElementsAre(5, 25, 45, 55, 60));
+  EXPECT_THAT(list_start_times(40'000), ::testing::ElementsAre(5, 15, 25, 35, 45, 55, 60));
 }
 
 // The start time of each snapshot and whether it is a delta, under a load that is heavy from 10 s to 20 s.
