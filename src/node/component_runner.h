@@ -18,8 +18,9 @@ namespace furrow::node {
 using Leases = std::vector<network::ReceiveLease>;
 
 // When and by which thread a message is handled, if the component is idle. The last two need an available FollowUpQueue
-// on the sender's thread, and are otherwise like the first.
+// on the sender's thread, and are otherwise `immediate`.
 enum class Delivery : std::uint8_t {
+  with_next,     // Nothing is woken, because another message follows.
   immediate,     // The component's thread is woken.
   after_sender,  // It is woken after the sender's current work, unless a later message has done so.
   on_sender,     // The sender's thread runs the component after its current work. The component must not block.
@@ -85,14 +86,14 @@ class ComponentRunner {
   // Thread-safe.
   void push_message(Input message, Delivery delivery = Delivery::immediate) {
     const FollowUpQueue* const follow_ups =
-        delivery == Delivery::immediate || deadline_timer_ ? nullptr : FollowUpQueue::find_available_queue();
+        delivery <= Delivery::immediate || deadline_timer_ ? nullptr : FollowUpQueue::find_available_queue();
     std::unique_lock lock{mutex_};
     if (!limit_.admit_message(message)) return;
     const bool was_empty = messages_.empty();
     if (was_empty) oldest_push_time_ = read_monotonic_time();
     messages_.push_back(std::move(message));
     queue_length_.set(std::ssize(messages_));
-    if (is_due_) return;
+    if (is_due_ || delivery == Delivery::with_next) return;
     if (follow_ups != nullptr) {
       // Each sender posts its own task, because another sender's current work may take long.
       if (std::exchange(last_follow_ups_, follow_ups) == follow_ups) return;

@@ -217,6 +217,15 @@ TEST_F(DeliveryTest, ImmediateMessageDoesNotWaitForAnEarlierSender) {
   EXPECT_EQ(handled_count_, 2);
 }
 
+TEST_F(DeliveryTest, MessageThatWakesNothingIsHandledWithTheNext) {
+  start_idle_runner();
+  runner_.push_message(1, Delivery::with_next);
+  EXPECT_TRUE(tasks_.empty());
+  runner_.push_message(2, Delivery::on_sender);
+  run_follow_ups();
+  EXPECT_EQ(handled_count_, 2);
+}
+
 TEST_F(DeliveryTest, OwnThreadMeetsADeadlineThatASendersRunHasSet) {
   std::optional<MonotonicTime> deadline;
   std::latch has_expired{1};
