@@ -1,11 +1,18 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 
 #include "common/types.h"
 
 namespace furrow::node {
+
+// Since the boot, by core.
+using IdleDurations = std::map<int, Duration>;
+
+// `statistics_file` has the format of /proc/stat. The result is empty if it cannot be read.
+[[nodiscard]] IdleDurations read_idle_durations(const std::filesystem::path& statistics_file);
 
 // Measures the idle time of the cores that this process may run on. Not thread-safe.
 class IdleCoreMonitor {
