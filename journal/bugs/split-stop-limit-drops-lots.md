@@ -18,6 +18,7 @@ A split stop-limit takes what crosses it with its exempt lots, and then fires ag
 the budget and the prediction of a fill-or-kill order still see one kind of lot in each step. The rule that compared the budget with all lots is deleted.
 
 A resting remainder that exceeds the budget is cancelled like any maker, and is now armed again like a taker's. That also keeps a trade key's own stop-limit, which had the same flaw.
+The ccxt class joins such an order with its successor. It first missed the fills since the firing, because the trigger history has only those of that moment; `ccxt-orders.test.js` showed that.
 
 | Option | Verdict |
 |---|---|

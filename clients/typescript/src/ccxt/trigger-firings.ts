@@ -45,6 +45,15 @@ export function listEarlierFirings(cache: OrderCache, trigger: TriggerOrderInfo)
   return firing === null ? firings : null;
 }
 
+/** Caches the notional of an ended firing. Returns `record` with the fills that its order had while it rested. */
+async function loadFills({ client, orders: cache }: Context, record: TriggerRecord): Promise<TriggerRecord> {
+  const { orderId, filledQuantity } = record;
+  if (orderId === null || (filledQuantity === 0n && record.order.limitPrice === null)) return record;
+  const status = await client.fetchOrderStatusById(orderId);
+  cache.firingNotionals.set(orderId, status?.filledNotional ?? null);
+  return { ...record, filledQuantity: status?.filledQuantity ?? filledQuantity };
+}
+
 /** Reads the trigger history from the latest record until `isComplete`, and caches the links between firings. */
 async function scanTriggerHistory(context: Context, account: Account, isComplete: () => boolean): Promise<void> {
   const { client, orders: cache } = context;
@@ -57,9 +66,9 @@ async function scanTriggerHistory(context: Context, account: Account, isComplete
       if (later && later.triggerId > order.triggerId) {
         const isRearmed =
           cache.previousFirings.get(later.triggerId) !== null && (await isRearmedAs(context, record, later));
-        if (isRearmed && orderId !== null && record.filledQuantity > 0n && !cache.firingNotionals.has(orderId))
-          cache.firingNotionals.set(orderId, (await client.fetchOrderStatusById(orderId))?.filledNotional ?? null);
-        cache.previousFirings.set(later.triggerId, isRearmed ? record : null);
+        if (!isRearmed) cache.previousFirings.set(later.triggerId, null);
+        else if (!cache.previousFirings.has(later.triggerId) || !cache.firingNotionals.has(orderId ?? 0n))
+          cache.previousFirings.set(later.triggerId, await loadFills(context, record));
         if (isRearmed) cache.nextTriggers.set(order.triggerId, later);
       }
       // The successor of a record that is later than `account` can be waiting, and absent from it.

@@ -84,6 +84,29 @@ test("a stop-loss that the chain splits is one order, and a reuse of its id and 
   assert.deepEqual(await listFills(), [2, 1]);
 });
 
+test("a stop-limit that rests until the loss budget cancels it is one order", async (context) => {
+  const symbol = "M7/USD:USD";
+  const [maker, { client, exchange }] = [await openFundedExchange(context), await openFundedAccount(context)];
+  const key = await Key.generateRandom();
+  checkResult(await client.executeActions({ type: "add_trade_key", tradeKey: key.publicKey }));
+  const walletAddress = Buffer.from(client.owner).toString("hex");
+  const bot = openExchange(context, { privateKey: JSON.parse(key.formatFile()).private_key, walletAddress });
+  await maker.createLimitSellOrder(symbol, 3, 1000);
+  await exchange.createMarketBuyOrder(symbol, 1);
+  await exchange.createOrder(symbol, "limit", "sell", 3, 980, { stopLossPrice: 998, clientOrderId: 7 });
+  await bot.createMarketBuyOrder(symbol, 2);
+  checkResult(await client.executeActions({ type: "set_trade_key_loss_limit", lossLimitPpm: 0 }));
+  await publishPrice(context, 7, 997);
+  await publishPrice(context, 7, 995);
+  while ((await exchange.fetchOpenOrders(symbol, undefined, undefined, { trigger: false })).length === 0)
+    await exchange.sleep(50);
+  await maker.createLimitBuyOrder(symbol, 3, 990);
+  while ((await exchange.fetchPositions())[0].contracts > 2) await exchange.sleep(50);
+  const restarted = openExchange(context, { privateKey: exchange.privateKey });
+  assertMembers(await restarted.fetchOrder("7"), { status: "open", amount: 3, filled: 1, remaining: 2 });
+  assert.equal((await restarted.fetchOrders(symbol)).filter(({ id }) => id === "7").length, 1);
+});
+
 test("a reduce-only order reports the quantity that rests", async (context) => {
   const symbol = "M1/USD:USD";
   const { trader } = await openPosition(context, symbol);
