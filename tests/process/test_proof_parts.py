@@ -51,3 +51,23 @@ def test_another_endpoint_replaces_one_whose_part_fails(reader, client_name):
         return None
 
     assert reader.read_height(client_name, ByteProxy(break_first_part), honest_count=1) is not None
+
+
+@pytest.mark.parametrize(
+    "client_name",
+    [
+        "python",
+        "typescript",
+        pytest.param("command", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it lacks gzip")),
+    ],
+)
+def test_client_accepts_compressed_parts(reader, client_name):
+    encodings = []
+
+    async def record_encoding(request):
+        if request.path.startswith("/v1/proofs/accounts/"):
+            encodings.append(request.headers.get("Accept-Encoding", ""))
+
+    if reader.read_height(client_name, ByteProxy(record_encoding)) is None:
+        pytest.fail("the account is not verified")
+    assert all("gzip" in encoding for encoding in encodings)
