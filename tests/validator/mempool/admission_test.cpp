@@ -478,7 +478,10 @@ TEST_F(AdmissionWindowTest, BlockHoldsAThirdOfABacklogThatExceedsTheWindow) {
   }
   for (const PeerIndex peer : {1, 2, 3, 4}) receive_message(peer, hint);
   const BlockContent content{.batches = select_batches({}, 24 * kMebibyte)};
-  EXPECT_NEAR(static_cast<double>(content.get_payload_bytes()) / backlog_bytes, 0.33, 0.05);
+  const auto block_bytes = static_cast<double>(content.get_payload_bytes());
+  EXPECT_LE(block_bytes, backlog_bytes / 3);
+  const auto next_batch_bytes = static_cast<double>(backlog.at(content.batches.size()).first.get_encoded_size());
+  EXPECT_GT(block_bytes + next_batch_bytes, backlog_bytes / 3);
 }
 
 }  // namespace
