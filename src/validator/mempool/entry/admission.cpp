@@ -14,6 +14,14 @@ constexpr double kSmallClientWindowScale = 1.05;
 constexpr double kSmallClientQuotaShare = 0.89;
 // Through their reserve, cancels can displace this share of what the validator's clients commit.
 constexpr double kCancelCommitShare = 0.5;
+// Beyond this multiple of the window, the reserves have overfilled it, and the cancels lose that share.
+constexpr double kMaxCancelWindowScale = 1.5;
+// Each other reserve adds at most this share of the capacity.
+constexpr double kMaxReserveCapacityShare = 0.125;
+
+bool fits_share(std::size_t used, double share, std::size_t quota) {
+  return static_cast<double>(used) < share * static_cast<double>(quota);
+}
 
 double get_quota_share(const SubmitRequests::Entry& entry) {
   return std::max(kQuotaShares.at(static_cast<std::size_t>(entry.priority)),
@@ -38,15 +46,17 @@ bool take_reserve_bytes(FairReserve& reserve, const SubmitRequests::Entry& entry
 
 }  // namespace
 
-bool Admission::is_within_peer_quotas(double share, MonotonicTime now) const {
-  const auto fits = [&](std::size_t used, std::size_t quota) {
-    return static_cast<double>(used) < share * static_cast<double>(quota);
-  };
+bool Admission::is_within_peer_quotas(double share) const {
   const PeerIndex self = view_.context.self;
-  return fits(view_.pool.get_candidates(self).size(), BatchPool::kMaxCandidatesPerAuthor) &&
-         fits(requests_.get_size_bytes() + view_.pool.get_unlisted_bytes(self), view_.options.author_quota_bytes) &&
-         fits(requests_.get_size_bytes() + view_.get_uncommitted_cost_bytes(self),
-              reporter_.find_warned_balance(now).value_or(view_.budgets.get_unexecuted_balance(self, now)));
+  return fits_share(view_.pool.get_candidates(self).size(), share, BatchPool::kMaxCandidatesPerAuthor) &&
+         fits_share(requests_.get_size_bytes() + view_.pool.get_unlisted_bytes(self), share,
+                    view_.options.author_quota_bytes);
+}
+
+bool Admission::is_within_balance(double share, MonotonicTime now) const {
+  const PeerIndex self = view_.context.self;
+  return fits_share(requests_.get_size_bytes() + view_.get_uncommitted_cost_bytes(self), share,
+                    reporter_.find_warned_balance(now).value_or(view_.budgets.get_unexecuted_balance(self, now)));
 }
 
 void Admission::set_health(ChainHealth health) {
@@ -70,7 +80,7 @@ std::optional<ErrorCode> Admission::find_refusal(const SubmitRequests::Entry& en
   if (disk_.is_reserve_exhausted || (disk_.is_nearly_full && entry.priority == RequestPriority::normal))
     return ErrorCode::disk_full;
   if (health == ChainHealth::stalled) return ErrorCode::consensus_stalled;
-  if (!is_within_peer_quotas(get_quota_share(entry), now)) return ErrorCode::overloaded;
+  if (!is_within_balance(get_quota_share(entry), now)) return ErrorCode::overloaded;
   return std::nullopt;
 }
 
@@ -93,12 +103,10 @@ std::optional<ErrorCode> Admission::admit_request(const SubmitRequests::Entry& e
 
 std::optional<ErrorCode> Admission::apply_limits(const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower,
                                                  MonotonicTime now) {
-  const std::optional<ErrorCode> refusal = find_refusal(entry, now);
-  if (refusal == ErrorCode::overloaded) window_.record_submission(entry.request.bytes.size(), false, now);
-  if (refusal) return refusal;
+  if (const std::optional<ErrorCode> refusal = find_refusal(entry, now)) return refusal;
   if (!signer_limiter_.is_within_limit(entry, follower, now)) return ErrorCode::rate_limited;
   if (!take_disk_space(entry, follower, now)) return ErrorCode::disk_full;
-  const bool is_admitted = take_window_space(entry, follower, now);
+  const bool is_admitted = is_within_peer_quotas(get_quota_share(entry)) && take_window_space(entry, follower, now);
   window_.record_submission(entry.request.bytes.size(), is_admitted, now);
   if (!is_admitted) return ErrorCode::overloaded;
   signer_limiter_.record_admission(entry, follower);
@@ -127,7 +135,9 @@ bool Admission::take_window_space(const SubmitRequests::Entry& entry, std::optio
       return window_.has_capacity(1) || take_reserve(unmatched_cancel_reserve_);
     case RequestPriority::cancel:
       return window_.has_capacity(kPriorityWindowScale) ||
-             take_reserve(cancel_reserve_, kCancelCommitShare * window_.get_own_commit_bytes_per_s());
+             take_reserve(cancel_reserve_, window_.fits_backlog(kMaxCancelWindowScale)
+                                               ? kCancelCommitShare * window_.get_own_commit_bytes_per_s()
+                                               : 0);
     case RequestPriority::oracle:
       return window_.has_capacity(kPriorityWindowScale) || oracle_reserve_.take_tokens(size_bytes, now);
   }
@@ -136,14 +146,17 @@ bool Admission::take_window_space(const SubmitRequests::Entry& entry, std::optio
 
 // All validators' reserves together must stay well below the capacity, however low that is.
 double Admission::compute_reserve_bytes_per_s() const {
-  const std::chrono::duration<double> period = kReservePeriod * view_.context.chain.get_validator_count();
-  return static_cast<double>(window_.get_size_bytes()) / period.count();
+  const std::chrono::duration<double> period = kReservePeriod;
+  return std::min(static_cast<double>(window_.get_size_bytes()) / period.count(),
+                  kMaxReserveCapacityShare * window_.get_capacity_bytes_per_s()) /
+         static_cast<double>(view_.context.chain.get_validator_count());
 }
 
 void Admission::report_change(NextDeadline& deadline) {
   deadline.schedule_wakeup(resume_end_time_);
   std::optional<ErrorCode> refusal = find_refusal({}, deadline.get_now());
-  if (!refusal && !window_.has_capacity(1)) refusal = ErrorCode::overloaded;
+  if (!refusal && !(is_within_peer_quotas(get_quota_share({})) && window_.has_capacity(1)))
+    refusal = ErrorCode::overloaded;
   if (std::exchange(reported_refusal_, refusal) != refusal)
     view_.context.outbox.send<GatewayInput>(AdmissionChanged{refusal});
   report_to_followers(refusal);

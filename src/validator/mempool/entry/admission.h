@@ -57,7 +57,9 @@ class Admission {
                                                       std::optional<PeerIndex> follower, MonotonicTime now);
   // The refusals that no reserve overrides.
   [[nodiscard]] std::optional<ErrorCode> find_refusal(const SubmitRequests::Entry& entry, MonotonicTime now) const;
-  [[nodiscard]] bool is_within_peer_quotas(double share, MonotonicTime now) const;
+  [[nodiscard]] bool is_within_peer_quotas(double share) const;
+  // Requests that do not execute use up the balance. That is no overload, so the window does not learn of it.
+  [[nodiscard]] bool is_within_balance(double share, MonotonicTime now) const;
   [[nodiscard]] bool take_window_space(const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower,
                                        MonotonicTime now);
   [[nodiscard]] bool take_disk_space(const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower,
