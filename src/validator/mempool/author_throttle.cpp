@@ -23,8 +23,13 @@ void AuthorThrottle::record_commit(const BlockContent& block, Duration target_de
   std::erase_if(authors_, [&](PeerIndex author) { return pool_.get_unlisted_bytes(author) <= get_limit_bytes(); });
   const std::vector<PeerIndex> backlogged_authors = std::exchange(authors_, {});
   std::ranges::set_union(backlogged_authors, budgets_.list_unproductive_authors(now), std::back_inserter(authors_));
-  // More than f include an honest one. Clients are then the cause, and their entry validators limit them.
-  if (authors_.size() > context_.chain.get_max_faulty_count()) authors_.clear();
+  // More than f include an honest one, which limits its clients and so keeps its backlog small.
+  if (const std::size_t max_count = context_.chain.get_max_faulty_count(); authors_.size() > max_count) {
+    std::ranges::stable_sort(authors_, std::greater{},
+                             [&](PeerIndex author) { return pool_.get_candidate_bytes(author); });
+    authors_.resize(max_count);
+    std::ranges::sort(authors_);
+  }
 
   double throttled_bytes = 0;
   std::size_t other_count = 0;

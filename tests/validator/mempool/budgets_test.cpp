@@ -182,9 +182,16 @@ TEST_F(ThrottleTest, UnproductiveAuthorUsesSpareCapacity) {
   EXPECT_EQ(count_listed_batches(6), 5U);
 }
 
-TEST_F(ThrottleTest, MoreThanAThirdOfTheAuthorsAreNotThrottled) {
-  commit_useless_batches({4, 5, 6}, 400ms);
-  EXPECT_EQ(count_listed_batches(6), 5U);
+// A client that makes one more author unproductive must not free the flooders.
+TEST_F(ThrottleTest, OfMoreThanFUnproductiveAuthorsThoseWithTheLargestBacklogsAreThrottled) {
+  for (const PeerIndex author : {4, 5, 6}) commit_batches({receive_batch(make_batch(author, 100'000))}, ignored);
+  for (const PeerIndex author : {5, 6}) receive_batch(make_batch(author, 5'000));
+  const Batch late_batch = receive_batch(make_batch(2));
+  driver.advance_time(400ms);
+  commit_batches({late_batch, receive_batch(make_batch(5, 1'000))}, ignored);
+  EXPECT_EQ(driver.metrics.get_gauge("mempool_throttled_authors", "").get(), 2);
+  EXPECT_EQ(count_listed_batches(6), 1U);
+  EXPECT_EQ(count_listed_batches(4), 1U + 5U);
 }
 
 class EarnedBytesTest : public BudgetsTest {
