@@ -3,9 +3,11 @@
 #include <set>
 
 #include "follower/follower.h"
+#include "follower/forwarding_window.h"
 #include "follower/upstream_selector.h"
 #include "gateway/refusal.h"
 #include "gateway/requests/admission_policy.h"
+#include "messages/session_refusals.h"
 
 namespace furrow::follower {
 namespace {
@@ -16,6 +18,8 @@ using Entry = SubmitRequests::Entry;
 // An upstream that leaves any one forwarding unanswered for kAnswerTimeout is not used for kSilenceSuspension.
 constexpr Duration kAnswerTimeout = 3s;
 constexpr Duration kSilenceSuspension = 2s;
+// Answers in order to this many bytes restart that timeout, because the rest then waits in this node's uplink.
+constexpr std::size_t kProgressBytes = 256 * kKibibyte;
 // The same for one that calls a request invalid which this node's gateway has checked.
 constexpr Duration kDisagreementSuspension = 30s;
 // Submissions within one round share a message, which keeps messages and answers below the peers' rate limits.
@@ -31,6 +35,13 @@ constexpr int kForwardingIdShift = 20;
 // Whether `code` blames the request, so that a client would not try again.
 bool is_permanent(std::optional<ErrorCode> code) { return code && gateway::describe_error(*code).retry_after_ms == 0; }
 
+// From 0 for a large client's order up to that of oracle prices.
+std::size_t get_rank(const Entry& entry) {
+  return std::max<std::size_t>(static_cast<std::size_t>(entry.priority), entry.is_from_small_client ? 1 : 0);
+}
+
+static_assert(static_cast<std::size_t>(RequestPriority::oracle) < ForwardingWindow::kRankCount);
+
 // The answer to one submission. Its entries without a refusal are forwarded.
 struct DeferredAnswer : RequestsAdmitted {
   std::optional<PeerIndex> follower;  // Absent if the submission is from this node's gateway.
@@ -44,10 +55,13 @@ struct Forwarding {
   // When it was last sent.
   MonotonicTime send_time;
 
-  [[nodiscard]] std::size_t get_size_bytes() const {
-    std::size_t size_bytes = sizeof *this + std::span{entries}.size_bytes();
+  [[nodiscard]] std::size_t count_request_bytes() const {
+    std::size_t size_bytes = 0;
     for (const Entry& entry : entries) size_bytes += entry.request.bytes.size();
     return size_bytes;
+  }
+  [[nodiscard]] std::size_t get_size_bytes() const {
+    return sizeof *this + std::span{entries}.size_bytes() + count_request_bytes();
   }
 };
 
@@ -115,7 +129,7 @@ class Forwarder final : public Component<MempoolInput> {
 
   // The oldest unanswered forwarding sets it, so answers to later ones cannot postpone it.
   [[nodiscard]] MonotonicTime get_answer_deadline() const {
-    return forwardings_.at(*unanswered_ids_.begin()).send_time + kAnswerTimeout;
+    return std::max(forwardings_.at(*unanswered_ids_.begin()).send_time, progress_time_) + kAnswerTimeout;
   }
 
   [[nodiscard]] bool awaits_answer(Forwardings::const_iterator position) const {
@@ -138,12 +152,12 @@ class Forwarder final : public Component<MempoolInput> {
     const std::size_t earlier_count = open_.entries.size();
     DeferredAnswer answer{{submission.submission_id}, submission.follower};
     for (Entry& entry : submission.entries) {
-      std::optional<ErrorCode>& refusal =
-          answer.refusals.emplace_back(entry.refusal ? entry.refusal : find_refusal(entry.priority));
-      if (!refusal && !(has_capacity_for(entry) && fits_open_forwarding(1, entry.request.bytes.size())))
-        refusal = ErrorCode::overloaded;
-      if (refusal) continue;
+      const std::size_t source = submission.follower ? *submission.follower : entry.address_hash;
+      const auto refusal =
+          session_refusals_.decide_request(source, entry.request.bytes, now, [&] { return admit_request(entry, now); });
+      if (answer.refusals.emplace_back(entry.refusal ? entry.refusal : refusal)) continue;
       open_bytes_ += entry.request.bytes.size();
+      window_.add_unanswered_bytes(get_rank(entry), entry.request.bytes.size());
       open_.expiry_ms = std::max(open_.expiry_ms, get_expiry_ms(entry.request.id));
       max_expiry_ms_ = std::max(max_expiry_ms_, open_.expiry_ms);
       undecided_ids_.insert(entry.request.id);
@@ -151,6 +165,13 @@ class Forwarder final : public Component<MempoolInput> {
     }
     if (open_.entries.size() == earlier_count) return send_answer(std::move(answer));
     open_.answers.push_back(std::move(answer));
+  }
+
+  [[nodiscard]] std::optional<ErrorCode> admit_request(const Entry& entry, MonotonicTime now) {
+    if (const auto refusal = entry.refusal ? entry.refusal : find_refusal(entry.priority)) return refusal;
+    const bool is_admitted = has_capacity_for(entry) && fits_open_forwarding(1, entry.request.bytes.size()) &&
+                             window_.admit_request(get_rank(entry), now);
+    return is_admitted ? std::nullopt : std::optional{ErrorCode::overloaded};
   }
 
   [[nodiscard]] bool fits_open_forwarding(std::size_t request_count, std::size_t size_bytes) const {
@@ -163,9 +184,7 @@ class Forwarder final : public Component<MempoolInput> {
     constexpr std::size_t kFullForwardingBytes =
         ForwardedRequests::kMaxBytes + sizeof(Forwarding) + ForwardedRequests::kMaxCount * sizeof(Entry);
     constexpr std::size_t kReserveBytes = 512 * kKibibyte;
-    std::size_t higher_rank_count =
-        static_cast<std::size_t>(RequestPriority::oracle) - static_cast<std::size_t>(entry.priority);
-    if (entry.priority == RequestPriority::normal && entry.is_from_small_client) --higher_rank_count;
+    const std::size_t higher_rank_count = static_cast<std::size_t>(RequestPriority::oracle) - get_rank(entry);
     return retained_bytes_ + kFullForwardingBytes + higher_rank_count * kReserveBytes <= kMaxRetainedBytes;
   }
 
@@ -280,8 +299,21 @@ class Forwarder final : public Component<MempoolInput> {
       return suspend_upstream(is_disputed ? kDisagreementSuspension : Duration{},
                               is_clock_wrong ? ErrorCode::clock_skew : ErrorCode::no_quorum, reason, now);
     }
-    unanswered_ids_.erase(result->forwarding_id);
+    record_answer(result->forwarding_id, forwarding, now);
     report_result(forwarding, *result);
+  }
+
+  void record_answer(std::uint64_t forwarding_id, const Forwarding& forwarding, MonotonicTime now) {
+    const std::size_t size_bytes = forwarding.count_request_bytes();
+    if (forwarding_id == *unanswered_ids_.begin()) progress_bytes_ += size_bytes;
+    if (progress_bytes_ >= kProgressBytes) {
+      progress_bytes_ = 0;
+      progress_time_ = now;
+    }
+    unanswered_ids_.erase(forwarding_id);
+    for (const Entry& entry : forwarding.entries)
+      window_.remove_unanswered_bytes(get_rank(entry), entry.request.bytes.size());
+    window_.record_answer(size_bytes, forwarding.send_time, now);
   }
 
   // A refused request is decided, so that no failover resends it. A resend has no answers left, so its refusals are
@@ -320,6 +352,7 @@ class Forwarder final : public Component<MempoolInput> {
     // Unanswered requests may be in the former upstream's mempool, so they cannot be refused. Nor are they reported as
     // accepted, because the cause of the failover may be a quorum loss.
     unanswered_ids_.clear();
+    window_.clear_unanswered_bytes();
     if (!open_.entries.empty()) retain_open_forwarding();
     for (auto& [forwarding_id, forwarding] : forwardings_) {
       for (DeferredAnswer& answer : forwarding.answers) answer.is_unconfirmed = true;
@@ -330,8 +363,11 @@ class Forwarder final : public Component<MempoolInput> {
     for (auto position = forwardings_.begin(); position != forwardings_.end();)
       position = forget_decided_requests(position);
     // Each resend has a new id, because the upstream's result for an earlier copy may still arrive.
-    for (auto& [former_id, forwarding] : std::exchange(forwardings_, {}))
+    for (auto& [former_id, forwarding] : std::exchange(forwardings_, {})) {
+      for (const Entry& entry : forwarding.entries)
+        window_.add_unanswered_bytes(get_rank(entry), entry.request.bytes.size());
       send_forwarding(*forwardings_.emplace(next_forwarding_id_++, std::move(forwarding)).first, deadline.get_now());
+    }
     first_unreviewed_id_ = 0;
   }
 
@@ -397,6 +433,11 @@ class Forwarder final : public Component<MempoolInput> {
   std::optional<PeerIndex> refusing_peer_;
   // The forwardings that get_answering_peer() has not answered. All are in forwardings_.
   std::set<std::uint64_t> unanswered_ids_;
+  ForwardingWindow window_;  // It counts their requests, and those of open_.
+  // What was answered in order since progress_time_.
+  std::size_t progress_bytes_ = 0;
+  MonotonicTime progress_time_ = MonotonicTime::min();
+  SessionRefusals session_refusals_{context_.random_seed};
   bool is_syncing_ = true;
   ConsensusStatus status_;
   MonotonicTime commit_time_;

@@ -22,7 +22,20 @@ class SessionRefusals {
 
   explicit SessionRefusals(std::uint64_t seed) : seed_{seed} {}
 
-  [[nodiscard]] bool is_empty() const { return records_.empty(); }
+  // Returns the inherited refusal of `encoded_request`, or else records and returns the result of `find_refusal()`.
+  // Without any record, it decodes only a refused request.
+  template <typename FindRefusal>
+  [[nodiscard]] std::optional<ErrorCode> decide_request(std::size_t source, ByteView encoded_request, MonotonicTime now,
+                                                        FindRefusal find_refusal) {
+    SignedRequest request;
+    const bool is_decoded = !records_.empty() && !check_request_form(encoded_request, request);
+    if (const auto code = is_decoded ? inherit_refusal(source, request.body, now) : std::nullopt) return code;
+    const std::optional<ErrorCode> code = find_refusal();
+    if (!code && is_decoded) record_acceptance(source, request.body);
+    if (code && (is_decoded || !check_request_form(encoded_request, request)))
+      record_refusal(source, request.body, *code, now);
+    return code;
+  }
 
   // Returns the refusal of the request for which `body` waits, and then counts `body` as refused.
   [[nodiscard]] std::optional<ErrorCode> inherit_refusal(std::size_t source, const exchange::RequestBody& body,

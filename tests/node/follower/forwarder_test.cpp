@@ -1,11 +1,11 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <set>
 
 #include "component_support/component_driver.h"
 #include "follower/follower.h"
+#include "follower/forwarding_window.h"
 
 namespace furrow::follower {
 namespace {
@@ -109,7 +109,6 @@ class ForwarderTest : public testing::Test {
   std::size_t delivered_count = 0;
 };
 
-// A known issue: the forwarder has no window for its link, so it takes its own backlog for the upstream's silence.
 TEST_F(ForwarderTest, BacklogOnASlowUplinkCausesNoFailover) {
   std::deque<ForwardedRequests> link_queue;
   std::size_t failover_message_count = 0;
@@ -128,8 +127,61 @@ TEST_F(ForwarderTest, BacklogOnASlowUplinkCausesNoFailover) {
                     ForwardingResult{link_queue.front().forwarding_id, Refusals(link_queue.front().requests.size())});
     link_queue.pop_front();
   }
-  EXPECT_LE(failover_message_count, request_count);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failover_message_count, 0U), "failover_message_count");
+  EXPECT_EQ(failover_message_count, 0U);
+  EXPECT_LE(link_queue.size(), 7U);
+}
+
+class SlowUplinkTest : public ForwarderTest {
+ protected:
+  // Every 10 ms, submits `offered_count` orders of 10 kB, and the link carries one. Returns their longest delay there.
+  Duration run_flood(std::size_t offered_count, Duration duration) {
+    Duration max_delay{};
+    for (; duration > 0s; duration -= 10ms) {
+      submit_requests(std::vector<Bytes>(offered_count, Bytes(10'000)));
+      for (ForwardedRequests& message : take_forwardings(2))
+        link_queue.emplace_back(std::move(message), driver.now.monotonic);
+      if (link_queue.empty() || ++carried_count < link_queue.front().first.requests.size()) continue;
+      const auto& [message, send_time] = link_queue.front();
+      max_delay = std::max(max_delay, driver.now.monotonic - send_time);
+      receive_message(2, ForwardingResult{message.forwarding_id, Refusals(std::exchange(carried_count, 0))});
+      link_queue.pop_front();
+    }
+    return max_delay;
+  }
+  // Returns whether the request is refused at once.
+  bool is_refused(SubmitRequests::Entry entry) {
+    std::ignore = take_refusals();
+    driver.deliver_message(SubmitRequests{.entries = {std::move(entry)}});
+    return take_refusals() == Refusals{ErrorCode::overloaded};
+  }
+
+  std::deque<std::pair<ForwardedRequests, MonotonicTime>> link_queue;
+  std::size_t carried_count = 0;
+};
+
+TEST_F(SlowUplinkTest, FloodOfTenTimesTheLinkCausesNoFailoverAndSettlesAtTheWindowsDelay) {
+  EXPECT_GT(run_flood(10, 9s), 3s) << "what was sent before the first late answer";
+  EXPECT_LE(run_flood(10, 3s), ForwardingWindow::kMaxDelay + 100ms);
+}
+
+TEST_F(SlowUplinkTest, FullWindowAdmitsSmallClientsAndCancelsUnlessTheyWaitForARefusedRequest) {
+  run_flood(10, 2s);
+  while (!is_refused({.request = {make_id(1), Bytes(1'000)}})) {
+  }
+  const auto make_request = [&](exchange::Sequence sequence) {
+    return EncodedRequest{make_id(2), encode(SignedRequest{{.actions = {exchange::CancelAll{}, sequence}}})};
+  };
+  EXPECT_FALSE(is_refused({.request = make_request({1}), .is_from_small_client = true}));
+  EXPECT_FALSE(is_refused({.request = make_request({2, 1}), .priority = RequestPriority::cancel}));
+  EXPECT_TRUE(is_refused({.request = make_request({3, 2})}));
+  EXPECT_TRUE(is_refused({.request = make_request({4, 3}), .priority = RequestPriority::cancel}));
+}
+
+TEST_F(SlowUplinkTest, UpstreamThatHoldsAllAnswersForTwoSecondsGetsNothingRefused) {
+  for (int count = 0; count < 200; ++count) submit_requests({Bytes(10'000)});
+  for (const ForwardedRequests& message : take_forwardings(2))
+    receive_message(2, ForwardingResult{message.forwarding_id, Refusals(message.requests.size())});
+  for (int count = 0; count < 300; ++count) EXPECT_FALSE(is_refused({.request = {make_id(1), Bytes(3'000)}}));
 }
 
 TEST_F(ForwarderTest, PassesAdmissionAndResultsOnToItsOwnFollower) {

@@ -86,19 +86,16 @@ std::optional<ErrorCode> Admission::find_refusal(const SubmitRequests::Entry& en
 
 std::optional<ErrorCode> Admission::admit_request(const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower,
                                                   MonotonicTime now) {
-  const std::size_t source = follower ? *follower : entry.address_hash;
-  SignedRequest request;
-  // Without a recent refusal, an accepted request is not decoded.
-  bool is_decoded = !session_refusals_.is_empty() && !check_request_form(entry.request.bytes, request);
-  if (const auto code = is_decoded ? session_refusals_.inherit_refusal(source, request.body, now) : std::nullopt) {
-    if (code == ErrorCode::overloaded) window_.record_submission(entry.request.bytes.size(), false, now);
-    return entry.refusal.value_or(*code);
-  }
-  const std::optional<ErrorCode> refusal = entry.refusal ? entry.refusal : apply_limits(entry, follower, now);
-  is_decoded = is_decoded || (refusal && !check_request_form(entry.request.bytes, request));
-  if (is_decoded && refusal) session_refusals_.record_refusal(source, request.body, *refusal, now);
-  if (is_decoded && !refusal) session_refusals_.record_acceptance(source, request.body);
-  return refusal;
+  bool is_inherited = true;
+  const auto refusal =
+      session_refusals_.decide_request(follower ? *follower : entry.address_hash, entry.request.bytes, now, [&] {
+        is_inherited = false;
+        return entry.refusal ? entry.refusal : apply_limits(entry, follower, now);
+      });
+  // Most of a busy session's excess is refused this way.
+  if (is_inherited && refusal == ErrorCode::overloaded && window_.has_recent_refusal())
+    window_.record_submission(entry.request.bytes.size(), false, now);
+  return entry.refusal ? entry.refusal : refusal;
 }
 
 std::optional<ErrorCode> Admission::apply_limits(const SubmitRequests::Entry& entry, std::optional<PeerIndex> follower,
