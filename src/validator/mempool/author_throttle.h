@@ -21,6 +21,7 @@ class AuthorThrottle {
 
   // A throttled author's batches get no early work, are not reported as overdue, and fill no other's admission window.
   [[nodiscard]] bool is_throttled(PeerIndex author) const { return std::ranges::binary_search(authors_, author); }
+  [[nodiscard]] bool has_throttled_authors() const { return !authors_.empty(); }
   // A block lists the throttled authors' batches until they reach this size, and so at least one.
   [[nodiscard]] std::size_t get_limit_bytes() const { return static_cast<std::size_t>(limit_bytes_); }
 
