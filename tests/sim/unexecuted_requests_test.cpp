@@ -208,20 +208,35 @@ TEST(UnexecutedRequestsTest, CopiersGetNoRequestOfTheCopiedValidatorRefused) {
 }
 
 // The machines can check 4,000 requests/s, and the copies come on top of the load.
-TEST(UnexecutedRequestsTest, CopiersGetNoOrderRefusedOnMachinesWithTwiceTheNeededCapacity) {
+std::size_t count_refusals_beside_copiers(std::uint64_t seed) {
   ClusterOptions options = make_options(10, 2ms);
   options.validator.mempool.use_inline_route = false;
   options.costs = kFastMachineCosts;
   options.costs.signature_cost = 1ms;
   BatchCopier copier{3};
-  RunningCluster run{options, 1, 100ms, {0, 1, 2}};
+  RunningCluster run{options, seed, 100ms, {0, 1, 2}};
   OpenLoopLoad load{run.cluster};
   const auto count_refusals = [&] {
     return load.make_report(load.run_phase(2'000, 5s, {&run.cluster.get_host(3)})).refused_count;
   };
   EXPECT_EQ(count_refusals(), 0U);
   run.cluster.add_observer(copier);
-  EXPECT_EQ(count_refusals(), 0U);
+  return count_refusals();
+}
+
+TEST(UnexecutedRequestsTest, CopiersGetNoOrderRefusedOnMachinesWithTwiceTheNeededCapacity) {
+  EXPECT_EQ(count_refusals_beside_copiers(1), 0U);
+}
+
+// A known issue: with about one seed in twelve, the throttle acts only after the tolerated delay.
+TEST(UnexecutedRequestsTest, CopiersGetAtMostHalfASecondsOrdersRefusedAndOnlyWithFewSeeds) {
+  std::size_t refusing_seed_count = 0;
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    const std::size_t refused_count = count_refusals_beside_copiers(seed);
+    EXPECT_LE(refused_count, 1'000U) << "seed " << seed;
+    if (refused_count > 0) ++refusing_seed_count;
+  }
+  EXPECT_LE(refusing_seed_count, 2U);
 }
 
 TEST(UnexecutedRequestsTest, FaultyLeaderStopsAddingUselessBatchesToTheChain) {
