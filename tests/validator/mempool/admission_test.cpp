@@ -186,7 +186,7 @@ TEST_F(AdmissionTest, NearlyFullDiskBoundsTheBytesOfUnmatchedCancelsAndAdmitsTho
     ASSERT_EQ(refusal, ErrorCode::disk_full);
     EXPECT_EQ(submit_cancel(2, 150, RequestPriority::unmatched_cancel), std::nullopt);
     EXPECT_EQ(submit_cancel(1, 600, RequestPriority::cancel), std::nullopt);
-    driver.now.monotonic += 1s;
+    driver.advance_time(1s);
   }
   EXPECT_LE(accepted_bytes, kMaxRequestBytes + kDurationSeconds * Admission::kUnmatchedDiskBytesPerSecond / 7);
 }
