@@ -31,6 +31,14 @@ OpenLoopLoad::Interval OpenLoopLoad::run_phase(std::size_t orders_per_s, Duratio
   return {start_time, start_time + duration};
 }
 
+bool OpenLoopLoad::is_during_stall(MonotonicTime time) const {
+  constexpr Duration kMinStallDuration = 1s;
+  const auto contains_time = [&](const auto& previous, const auto& next) {
+    return previous.second <= time && time <= next.second && next.second - previous.second >= kMinStallDuration;
+  };
+  return std::ranges::adjacent_find(commit_times_, contains_time) != commit_times_.end();
+}
+
 OpenLoopLoad::Report OpenLoopLoad::compute_report(Interval interval, const Host* host) const {
   const auto is_within = [&](MonotonicTime time) { return time >= interval.start_time && time < interval.end_time; };
   const Clients& clients = cluster_.get_clients();
@@ -48,6 +56,7 @@ OpenLoopLoad::Report OpenLoopLoad::compute_report(Interval interval, const Host*
       latencies_ms.push_back((commit->second - order.submit_time) / 1ms);
     } else {
       ++(clients.is_refused(order.request_id) ? report.refused_count : report.uncommitted_count);
+      if (clients.is_refused(order.request_id) && is_during_stall(order.submit_time)) ++report.stall_refused_count;
     }
   }
   // From the last commit before the interval to the first one after it, so that no block counts only in part.

@@ -16,6 +16,8 @@ class OpenLoopLoad final : public HostObserver {
   struct Report {
     std::size_t submitted_count = 0;
     std::size_t refused_count = 0;
+    // Of those, the orders that were sent during a second without a commit, which looks like a loss of quorum.
+    std::size_t stall_refused_count = 0;
     std::size_t uncommitted_count = 0;  // Among those that were not refused.
     double committed_per_s = 0;
     // From the submission until the first honest validator has the commit on its disk.
@@ -43,6 +45,8 @@ class OpenLoopLoad final : public HostObserver {
     const Host* host = nullptr;
     MonotonicTime submit_time;
   };
+
+  [[nodiscard]] bool is_during_stall(MonotonicTime time) const;
 
   Cluster& cluster_;
   std::vector<Order> orders_;
