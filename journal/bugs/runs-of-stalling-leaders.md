@@ -112,3 +112,13 @@ because restarted validators that the quorum needed were still abstaining.
 
 If every honest quorum has long round trips, an honest leader needs the long timer, and a faulty one can use it. At 200 ms, a commit takes three round trips and a view change one. A faulty leader that behaves until its third QC is due
 thus costs 0.8 s under any timer, and six of them exceed 5 s. The view timer also allows for withheld batches, so three do, or two while restarted validators abstain (seed 3005800). Seed 2600100 with 31 validators and those round trips still fails too.
+
+## Why no timer or schedule closes it
+
+A deterministic protocol needs f + 1 rounds in the worst case, and here each takes at least a round trip: 34 times 200 ms is 6.8 s. A secret, random schedule would leave a probability of 3^−k for k faulty leaders in a row, which at a term a second
+still happens about daily for k = 10. So 5 s cannot be guaranteed on such a network, and a shorter timer only changes how many faulty leaders it takes.
+
+What holds is a bound for each of them. With a round trip Q to a quorum and R to the leader, a term that commits nothing lasts at most three allowances of R + Q + 40 ms, a reserve of R + Q + 200 ms, and 2 Q for its QCs and the view change.
+With Q = 150 ms and R inflated to 250 ms, that is 2.2 s. `StallingRunTest.EachFaultyLeaderInARowCostsAtMostOneTerm` measures gaps of 1.2, 3.3 and 5.4 s for one, two and three leaders.
+
+One more option was considered and not built: charging the reserve for a proposal that uses the allowance's time for a fetch. It would shorten this test's terms by about 0.4 s, but a liar that delays a batch instead keeps all of it.

@@ -15,27 +15,46 @@ void stall_consensus(RunningCluster& run, HostIndex host, Duration duration) {
                                              run.simulator.get_time() + duration);
 }
 
-// The liars inflate their round trips, and wait until they lead three terms in a row.
-TEST(KnownDelayTest, ThreeStallingLeadersInARowExceedTheResumeTimeoutOnAWideAreaNetwork) {
+constexpr Duration kQuorumRoundTrip = 150ms;
+
+// The liars inflate their round trips, and wait until they lead `run_length` terms in a row.
+OpenLoopLoad::Report measure_stalling_run(std::size_t run_length) {
   RunningCluster run{
-      {.validator_count = 10, .liar_heartbeat_delay = 250ms, .links = {.site_round_trips = {{150ms}}}},
+      {.validator_count = 10, .liar_heartbeat_delay = 250ms, .links = {.site_round_trips = {{kQuorumRoundTrip}}}},
       1,
       100ms,
       {0, 1, 2},
-      {.strategy = {{.strategy = liar::Strategy::stalled_run, .run_length = 3}}, .proposal_delay_ms = 500}};
+      {.strategy = {{.strategy = liar::Strategy::stalled_run, .run_length = run_length}}, .proposal_delay_ms = 500}};
   OpenLoopLoad load{run.cluster};
   OpenLoopLoad::Interval interval = load.run_phase(20, 3s);
   const Statistics& statistics = run.cluster.get_statistics();
-  const std::uint64_t expected_demotion_count = statistics.byzantine_demotions + 2;
+  const std::uint64_t expected_demotion_count = statistics.byzantine_demotions + std::min<std::size_t>(run_length, 2);
   run.cluster.get_demotion_checker().start_checking();
   run.adversary.start_fixed_strategy();
   for (int phase = 0; phase < 600 && statistics.byzantine_demotions < expected_demotion_count; ++phase)
     interval.end_time = load.run_phase(20, 1s).end_time;
   load.run_phase(20, 3s);
-  const OpenLoopLoad::Report report = load.make_report(interval);
+  return load.make_report(interval);
+}
+
+TEST(KnownDelayTest, ThreeStallingLeadersInARowExceedTheResumeTimeoutOnAWideAreaNetwork) {
+  const OpenLoopLoad::Report report = measure_stalling_run(3);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(report.max_commit_gap_ms, kResumeTimeout / 1ms), "max_commit_gap_ms");
   EXPECT_LE(report.max_commit_gap_ms, 7'000);
   EXPECT_EQ(report.uncommitted_count, 0U);
+}
+
+// A term without a commit has three allowances and one reserve, two QCs and a view change. The honest leader after the
+// run needs three rounds.
+TEST(StallingRunTest, EachFaultyLeaderInARowCostsAtMostOneTerm) {
+  const Duration transit_time = std::chrono::milliseconds{Genesis{}.max_round_trip_ms} + kQuorumRoundTrip;
+  const Duration term_duration = 3 * (transit_time + 40ms) + (transit_time + 200ms) + 2 * kQuorumRoundTrip;
+  for (const int run_length : {1, 2, 3}) {
+    const OpenLoopLoad::Report report = measure_stalling_run(run_length);
+    EXPECT_GT(report.max_commit_gap_ms, run_length * 1'000) << "the liars did not stall";
+    EXPECT_LE(report.max_commit_gap_ms, (run_length * term_duration + 3 * kQuorumRoundTrip) / 1ms);
+    EXPECT_EQ(report.uncommitted_count, 0U);
+  }
 }
 
 // The slow machine has about 60% of the needed processor time. Its missing votes also get honest leaders demoted.
