@@ -22,7 +22,15 @@ class HealthMonitor {
   [[nodiscard]] ChainHealth poll_health(NextDeadline& deadline);
 
  private:
+  // The earliest time at which the latest certificate can have arrived.
+  [[nodiscard]] MonotonicTime poll_certificate_time(NextDeadline& deadline);
+
   const Replica& replica_;
+  MonotonicTime certificate_time_;
+  MonotonicTime counted_start_time_;  // Of the height that certificate_time_ describes.
+  // Until that time, a certificate may have waited in a socket for this long.
+  MonotonicTime backlog_end_time_;
+  Duration backlog_age_{};
   // Only a certificate ends a stall; a timeout that has grown does not.
   std::optional<MonotonicTime> stalled_height_start_time_;
 };

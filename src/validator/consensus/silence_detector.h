@@ -16,7 +16,7 @@ class SilenceDetector {
       : chain_{chain}, self_{self}, activity_times_(chain.get_validator_count()) {}
 
   void record_certificate(const QuorumCertificate& certificate, MonotonicTime now);
-  // For a vote, a new link, or the announcement of an abstention.
+  // For a vote, a new link, the announcement of an abstention, or the RulesSignal that stands in for a vote.
   void record_activity(PeerIndex validator, MonotonicTime now) { activity_times_[validator] = now; }
 
   // When the validator's next broadcast was due, if the votes of a quorum have arrived since. At most f have such a
