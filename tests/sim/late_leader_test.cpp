@@ -1,5 +1,6 @@
 // Leaders whose machines lack processor time, and liars that make honest leaders look like those.
 
+#include "consensus/leader_schedule.h"
 #include "sim/latency_scenario.h"
 #include "sim/running_cluster.h"
 
@@ -50,6 +51,29 @@ TEST(LateLeaderTest, LiarsThatHideTheChainFromTheNextLeadersTakeNoTerm) {
   });
   run.simulator.run_for(6s);
   EXPECT_GT(probe_count, 100U);
+}
+
+// One faulty validator could otherwise stall two terms in a row.
+TEST(LateLeaderTest, NoLeaderHandsItsTermOverToTheNextOne) {
+  RunningCluster run{make_local_options(), 1, 5ms};
+  for (const HostIndex host : {7, 8, 9}) run.cluster.get_network().set_extra_delay(host, 2ms);
+  const consensus::LeaderSchedule schedule{run.cluster.get_chain()};
+  VoteData parent;
+  std::set<Term> terms;
+  run.cluster.get_network().set_filter([&](HostIndex sender, HostIndex, const PeerMessage& message) {
+    if (const auto* vote = find_message<ConsensusPeerMessage, Vote>(message)) parent = vote->data;
+    const auto get_leader = [&](Term term) {
+      return schedule.get_leader(run.cluster.get_chain().get_first_height(term), parent);
+    };
+    const auto* hand_over = find_message<ConsensusPeerMessage, HandOver>(message);
+    if (hand_over != nullptr && get_leader(hand_over->term) == sender && hand_over->successor != sender &&
+        terms.insert(hand_over->term).second) {
+      EXPECT_NE(hand_over->successor, get_leader(hand_over->term + 1));
+    }
+    return true;
+  });
+  run.simulator.run_for(5s);
+  EXPECT_GT(terms.size(), 30U);
 }
 
 // The predecessors never get the signatures, so only a view change can end such a term.
