@@ -65,3 +65,5 @@ No quorum took an honest term in these runs. The liars' share exceeds a third in
 - The first version announced only at one height. A QC with a demotion then changed the next leader to the present one, which took the probes for signatures that give it the term, and was demoted (`adversary` seed 7000034). Each QC now triggers the decision.
 - The first version added the least round trip since the link came up to both waits. After a route had become longer, that would have demoted a distant leader.
 - At first, a pause alone made such a leader give no answer. It then lost its term seconds after it had recovered (`adversary` seed 7100382).
+- On a wide-area network, the signatures for an absent leader's term can reach its predecessor before that one's own term. It took them for probes and named another successor, which replaced its own signature, so a bare quorum
+  needed a view change (`SilentValidatorsCostLittleMoreThanCrashedOnes`). A validator now names a successor only for a term that it leads.

@@ -29,11 +29,14 @@ Term LeaderProber::get_announced_term() const {
 
 bool LeaderProber::is_probed(const HandOver& hand_over) const {
   const PeerIndex self = replica_.context.self;
-  // The same messages give the present leader the next term.
-  const bool is_predecessor =
-      hand_over.term == replica_.safety.get_current_term() + 1 && replica_.get_next_proposer() == self;
-  return hand_over.successor == self && !is_predecessor &&
-         hand_overs_.list_signatures(hand_over.term, self).size() == replica_.chain.get_max_faulty_count() + 1;
+  if (hand_over.successor != self ||
+      hand_overs_.list_signatures(hand_over.term, self).size() != replica_.chain.get_max_faulty_count() + 1) {
+    return false;
+  }
+  if (replica_.get_leader(replica_.chain.get_first_height(hand_over.term)) == self) return true;
+  // The same messages give the present leader the next term. Otherwise this validator may have missed a demotion.
+  return is_enabled() &&
+         !(hand_over.term == replica_.safety.get_current_term() + 1 && replica_.get_next_proposer() == self);
 }
 
 void LeaderProber::send_probe(MonotonicTime now) {
