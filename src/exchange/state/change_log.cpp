@@ -47,8 +47,8 @@ void ChangeLog::append_entries(PageIndex page, unsigned line_mask) {
     const std::uint32_t position = next_position_++;
     const auto line_index = static_cast<std::uint32_t>(std::countr_zero(lines));
     saved_lines |= 1U << line_index;
-    prefetch_bytes<1>(log_->get_image(position + kPrefetchDistance));
-    prefetch_bytes<1>(entries_ + position + kPrefetchDistance);
+    prefetch_bytes_exclusively<1>(log_->get_image(position + kPrefetchDistance));
+    prefetch_bytes_exclusively<1>(entries_ + position + kPrefetchDistance);
     std::memcpy(log_->get_image(position), log_->get_page(page) + (line_index * kCacheLineSize), kCacheLineSize);
     entries_[position] = {std::exchange(link, min_open_link_ | position), line_index, saved_lines};
   }

@@ -73,8 +73,9 @@ class HashedTable {
     if (index < capacity_) prefetch_array_element<(kRecordsPerPage > 1)>(get_record(index));
   }
   void prefetch_for_write(std::uint64_t index) const {
-    prefetch_for_read(index);
-    if (index < capacity_) prefetch_bytes<1>(memory_.links + (index / kRecordsPerPage));
+    if (index >= capacity_) return;
+    prefetch_bytes_exclusively<sizeof(T)>(&get_record(index));
+    prefetch_bytes_exclusively<1>(memory_.links + (index / kRecordsPerPage));
   }
 
   [[nodiscard]] std::uint64_t get_capacity() const { return capacity_; }
