@@ -28,31 +28,28 @@ void ChangeLog::add_block() {
   prefetch_bytes_exclusively<kPrefetchDistance * sizeof(PageLog::Entry)>(entries_ + next_position_);
 }
 
-void ChangeLog::append_entries(PageIndex page, unsigned line_mask) {
+void ChangeLog::append_entries(PageIndex page, unsigned line_mask, unsigned saved_lines) {
   FURROW_ASSERT(min_open_link_ != UINT64_MAX, "page {} is mutated while no layer is open", page);
-  PageLog::Link link = links_[page];
-  unsigned saved_lines = 0;
-  if (link < min_open_link_) {
-    changes_.pages.push_back(page);
-  } else {
-    saved_lines = entries_[PageLog::get_position(link)].saved_lines;
-  }
+  PageLog::LinkGroup& group = link_groups_[page / PageLog::LinkGroup::kPageCount];
+  const PageIndex offset = page % PageLog::LinkGroup::kPageCount;
+  PageLog::Link link = group.links[offset];
+  if (saved_lines == 0) changes_.pages.push_back(page);
+  group.saved_lines[offset] = static_cast<std::uint8_t>(link == 0 ? PageLog::kAllLines : saved_lines | line_mask);
   if (link == 0) {
     ++changes_.new_page_count;
     log_->record_new_page(page);
-    return publish_link(links_[page], min_open_link_);
+    return publish_link(group.links[offset], min_open_link_);
   }
   for (unsigned lines = line_mask & ~saved_lines; lines != 0; lines &= lines - 1) {
     if (next_position_ % PageLog::kEntriesPerBlock == 0) add_block();
     const std::uint32_t position = next_position_++;
     const auto line_index = static_cast<std::uint32_t>(std::countr_zero(lines));
-    saved_lines |= 1U << line_index;
     prefetch_bytes_exclusively<1>(log_->get_image(position + kPrefetchDistance));
     prefetch_bytes_exclusively<1>(entries_ + position + kPrefetchDistance);
     std::memcpy(log_->get_image(position), log_->get_page(page) + (line_index * kCacheLineSize), kCacheLineSize);
-    entries_[position] = {std::exchange(link, min_open_link_ | position), line_index, saved_lines};
+    entries_[position] = {std::exchange(link, min_open_link_ | position), line_index};
   }
-  publish_link(links_[page], link);
+  publish_link(group.links[offset], link);
 }
 
 void ChangeLog::seal_layer(LayerChanges& changes) {

@@ -14,13 +14,15 @@ struct LayerChanges {
 // Saves the lines that one writer, such as a table, changes in the open layer. Two writers share no page.
 class alignas(kCacheLineSize) ChangeLog {
  public:
-  explicit ChangeLog(PageLog& log) : log_{&log}, links_{log.get_links()}, entries_{log.get_entries()} {}
+  explicit ChangeLog(PageLog& log) : log_{&log}, link_groups_{log.get_link_groups()}, entries_{log.get_entries()} {}
 
   // Precedes each write to the lines in `line_mask`.
   void save_lines(PageIndex page, unsigned line_mask) {
-    const PageLog::Link link = links_[page];
-    if (link < min_open_link_ || (line_mask & ~entries_[PageLog::get_position(link)].saved_lines) != 0)
-      append_entries(page, line_mask);
+    const PageLog::LinkGroup& group = link_groups_[page / PageLog::LinkGroup::kPageCount];
+    const PageIndex offset = page % PageLog::LinkGroup::kPageCount;
+    // One branch instead of two unpredictable ones.
+    const unsigned saved_lines = group.saved_lines[offset] * unsigned{group.links[offset] >= min_open_link_};
+    if ((line_mask & ~saved_lines) != 0) append_entries(page, line_mask, saved_lines);
   }
 
   void open_layer(LayerNumber layer) { min_open_link_ = layer << PageLog::kPositionBits; }
@@ -28,11 +30,11 @@ class alignas(kCacheLineSize) ChangeLog {
   void seal_layer(LayerChanges& changes);
 
  private:
-  void append_entries(PageIndex page, unsigned line_mask);
+  void append_entries(PageIndex page, unsigned line_mask, unsigned saved_lines);
   void add_block();
 
   PageLog* log_;
-  PageLog::Link* links_;
+  PageLog::LinkGroup* link_groups_;
   PageLog::Entry* entries_;
   PageLog::Link min_open_link_ = UINT64_MAX;
   std::uint32_t next_position_ = 0;  // A multiple of kEntriesPerBlock if it has no block with room.

@@ -25,26 +25,24 @@ constexpr std::size_t kHugePageSize = VirtualMemory::kHugePageSize;
 
 PageLog::PageLog()
     : pages_{std::size_t{kHashedPageCount} * kPageSize},
-      links_{std::size_t{kHashedPageCount} * sizeof(Link)},
+      links_{kHugeLinkPageCount * kHugePageSize},
       entries_{kPositionCount * sizeof(Entry)},
-      images_{kPositionCount * kCacheLineSize} {
-  get_entries()[0].saved_lines = kAllLines;
-}
+      images_{kPositionCount * kCacheLineSize} {}
 
 // A sequence lock. The writer changes a page's link before a line that it has not saved, and increments epoch_ before
 // it restores a link or reuses an entry.
 [[gnu::no_sanitize_thread]] bool PageLog::try_read_lines(PageIndex page, LayerNumber layer, unsigned line_mask,
                                                          PageSpan output, std::uint64_t epoch) const {
-  const Link newest_link = __atomic_load_n(get_links() + page, __ATOMIC_ACQUIRE);
+  const Link newest_link = __atomic_load_n(&get_link(page), __ATOMIC_ACQUIRE);
   bool is_zero = newest_link == 0;
   for (unsigned lines = is_zero ? 0 : line_mask; lines != 0; lines &= lines - 1) {
     const std::size_t offset = std::countr_zero(lines) * kCacheLineSize;
     copy_racing_line(&output[offset], get_page(page) + offset);
   }
-  if (__atomic_load_n(get_links() + page, __ATOMIC_ACQUIRE) != newest_link) return false;
+  if (__atomic_load_n(&get_link(page), __ATOMIC_ACQUIRE) != newest_link) return false;
   for (Link link = newest_link; get_layer(link) > layer && get_epoch() == epoch;) {
     const std::uint32_t position = get_position(link);
-    const std::uint32_t line_index = __atomic_load_n(&get_entries()[position].line_index, __ATOMIC_ACQUIRE);
+    const std::uint64_t line_index = __atomic_load_n(&get_entries()[position].line_index, __ATOMIC_ACQUIRE);
     is_zero = position == 0;
     if ((line_mask >> line_index) % 2 != 0) copy_racing_line(&output[line_index * kCacheLineSize], get_image(position));
     link = __atomic_load_n(&get_entries()[position].older_link, __ATOMIC_ACQUIRE);
@@ -91,6 +89,13 @@ bool PageLog::enable_huge_page(PageIndex page) {
   return true;
 }
 
+void PageLog::populate_links(PageIndex first_page, PageIndex page_count) const {
+  constexpr std::size_t kSmallPageSize = 4'096;
+  const std::size_t offset = first_page / LinkGroup::kPageCount * sizeof(LinkGroup) / kSmallPageSize * kSmallPageSize;
+  const std::size_t last_group = (first_page + page_count - 1) / LinkGroup::kPageCount;
+  links_.populate_pages(offset, ((last_group + 1) * sizeof(LinkGroup)) - offset);
+}
+
 void PageLog::allocate_ahead(PageIndex page) {
   // A table's links get huge pages once it has this many pages.
   constexpr PageIndex kLinkGrowthPageCount = 4 * kPagesPerHugePage;
@@ -101,7 +106,7 @@ void PageLog::allocate_ahead(PageIndex page) {
   }
   if (enable_huge_page(page)) pages_.collapse_huge_page(offset);
   if (page >= kLinkGrowthPageCount &&
-      std::atomic_ref{get_links()[page - kLinkGrowthPageCount]}.load(std::memory_order_relaxed) != 0 &&
+      std::atomic_ref{get_link(page - kLinkGrowthPageCount)}.load(std::memory_order_relaxed) != 0 &&
       !huge_link_page_flags_[page / kLinksPerHugePage].exchange(true)) {
     links_.collapse_huge_page(page / kLinksPerHugePage * kHugePageSize);
   }
@@ -113,7 +118,7 @@ void PageLog::revert_layer(LayerNumber layer, std::span<const PageIndex> pages) 
   for (std::size_t index = 0; index < pages.size(); ++index) {
     prefetch_page(pages[std::min(index + kPrefetchDistance, pages.size() - 1)]);
     std::byte* const page = get_page(pages[index]);
-    const std::atomic_ref newest_link{get_links()[pages[index]]};
+    const std::atomic_ref newest_link{get_link(pages[index])};
     Link link = newest_link.load(std::memory_order_relaxed);
     for (; get_layer(link) == layer; link = get_entries()[get_position(link)].older_link) {
       const std::uint32_t position = get_position(link);

@@ -31,9 +31,18 @@ class PageLog {
 
   struct Entry {
     Link older_link;
-    std::uint32_t line_index;
-    std::uint32_t saved_lines;  // One bit for each line that this entry or an older one of its layer holds.
+    std::uint64_t line_index;
   };
+
+  // The links of consecutive pages. A write to a page that its layer has saved reads only this cache line.
+  struct alignas(kCacheLineSize) LinkGroup {
+    static constexpr PageIndex kPageCount = 7;
+
+    std::array<Link, kPageCount> links;
+    // For the writer: one bit for each line that the link's layer has saved. Valid while that layer is open.
+    std::array<std::uint8_t, kPageCount> saved_lines;
+  };
+  static_assert(sizeof(LinkGroup) == kCacheLineSize);
 
   PageLog();
 
@@ -46,7 +55,10 @@ class PageLog {
   [[nodiscard]] std::byte* get_page(PageIndex page) const {
     return pages_.get_array<std::byte>() + (std::size_t{page} * kPageSize);
   }
-  [[nodiscard]] Link* get_links() const { return links_.get_array<Link>(); }
+  [[nodiscard]] LinkGroup* get_link_groups() const { return links_.get_array<LinkGroup>(); }
+  [[nodiscard]] Link& get_link(PageIndex page) const {
+    return get_link_groups()[page / LinkGroup::kPageCount].links[page % LinkGroup::kPageCount];
+  }
   // The entry at position 0 stands for all lines of a page that was zero.
   [[nodiscard]] Entry* get_entries() const { return entries_.get_array<Entry>(); }
   [[nodiscard]] std::byte* get_image(std::uint32_t position) const {
@@ -65,11 +77,11 @@ class PageLog {
                                     std::uint64_t epoch) const;
   // Returns whether a layer after `layer` has written the page and has not been discarded.
   [[nodiscard]] bool is_written_after(PageIndex page, LayerNumber layer) const {
-    return get_layer(std::atomic_ref{get_links()[page]}.load(std::memory_order_acquire)) > layer;
+    return get_layer(std::atomic_ref{get_link(page)}.load(std::memory_order_acquire)) > layer;
   }
   [[nodiscard]] std::uint64_t get_epoch() const { return epoch_.load(std::memory_order_acquire); }
   void prefetch_page(PageIndex page) const {
-    prefetch_bytes<1>(get_links() + page);
+    prefetch_bytes<1>(&get_link(page));
     prefetch_bytes<kPageSize>(get_page(page));
   }
 
@@ -82,16 +94,16 @@ class PageLog {
   void record_new_page(PageIndex page);
   // Returns false if the memory around `page` has had huge pages enabled before.
   bool enable_huge_page(PageIndex page);
-  void populate_links(PageIndex first_page, PageIndex page_count) const {
-    links_.populate_pages(first_page * sizeof(Link), page_count * sizeof(Link));
-  }
+  void populate_links(PageIndex first_page, PageIndex page_count) const;
 
   // The writer thread. Restores `pages`, which the newest layer has written.
   void revert_layer(LayerNumber layer, std::span<const PageIndex> pages);
 
  private:
   static constexpr PageIndex kPagesPerHugePage = VirtualMemory::kHugePageSize / kPageSize;
-  static constexpr PageIndex kLinksPerHugePage = VirtualMemory::kHugePageSize / sizeof(Link);
+  static constexpr PageIndex kLinksPerHugePage =
+      VirtualMemory::kHugePageSize / sizeof(LinkGroup) * LinkGroup::kPageCount;
+  static constexpr PageIndex kHugeLinkPageCount = (kHashedPageCount / kLinksPerHugePage) + 1;
 
   void allocate_ahead(PageIndex page);
 
@@ -107,7 +119,7 @@ class PageLog {
 
   // By huge page of pages_ and of links_: whether huge pages are enabled there.
   std::array<std::atomic<bool>, kHashedPageCount / kPagesPerHugePage> huge_page_flags_{};
-  std::array<std::atomic<bool>, kHashedPageCount / kLinksPerHugePage> huge_link_page_flags_{};
+  std::array<std::atomic<bool>, kHugeLinkPageCount> huge_link_page_flags_{};
   BackgroundWorker worker_;  // Last, so that its thread ends first.
 };
 

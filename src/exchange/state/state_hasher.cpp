@@ -63,7 +63,7 @@ StateHasher::NodeIndexes StateHasher::hash_below_chunks(const LayerDelta& delta,
   NodeIndexes indexes = hash_level(0, pages, [&](std::size_t offset) {
     if (offset % kGroupSize == 0) {
       const auto group = pages.subspan(offset, std::min(kGroupSize, pages.size() - offset));
-      for (const PageIndex page : group) prefetch_bytes<1>(log.get_links() + page);
+      for (const PageIndex page : group) prefetch_bytes<1>(&log.get_link(page));
       for (const PageIndex page : group) prefetch_bytes<1>(log.get_page(page));
     }
     log.prefetch_page(pages[std::min(offset + kPrefetchDistance, pages.size() - 1)]);

@@ -75,7 +75,7 @@ class HashedTable {
   void prefetch_for_write(std::uint64_t index) const {
     if (index >= capacity_) return;
     prefetch_bytes_exclusively<sizeof(T)>(&get_record(index));
-    prefetch_bytes_exclusively<1>(memory_.links + (index / kRecordsPerPage));
+    prefetch_bytes_exclusively<1>(memory_.link_groups + (get_page(index) / PageLog::LinkGroup::kPageCount));
   }
 
   [[nodiscard]] std::uint64_t get_capacity() const { return capacity_; }
