@@ -14,11 +14,13 @@ constexpr std::size_t kPositionCount = std::size_t{1} << PageLog::kPositionBits;
 constexpr std::size_t kHugePageSize = VirtualMemory::kHugePageSize;
 
 // The source can be changing. The race is intended, so the function is hidden from ThreadSanitizer.
-[[gnu::no_sanitize_thread]] void copy_racing_line(std::byte* output, const std::byte* line) {
-  for (std::size_t offset = 0; offset < kCacheLineSize; offset += sizeof(std::uint64_t)) {
-    const std::uint64_t word = __atomic_load_n(reinterpret_cast<const std::uint64_t*>(line + offset), __ATOMIC_ACQUIRE);
-    std::memcpy(output + offset, &word, sizeof word);
+[[gnu::no_sanitize_thread]] inline void copy_racing_line(std::byte* output, const std::byte* line) {
+  using Vector = std::uint64_t __attribute__((vector_size(16), may_alias));
+  for (std::size_t offset = 0; offset < kCacheLineSize; offset += sizeof(Vector)) {
+    const Vector words = *reinterpret_cast<const volatile Vector*>(line + offset);
+    std::memcpy(output + offset, &words, sizeof words);
   }
+  __atomic_thread_fence(__ATOMIC_ACQUIRE);
 }
 
 }  // namespace
