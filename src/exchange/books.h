@@ -52,6 +52,7 @@ class Books {
   }
   void remove_order(Slot order, MarketId market, Side side, Quantity quantity);
 
+  [[nodiscard]] bool is_empty() const { return levels_.get_used_count() == 0; }
   // Returns a level with no orders and price 0 if the side is empty.
   [[nodiscard]] const Level& get_best_level(MarketId market, Side side) const {
     return levels_.get(best_levels_.get(get_side_index(market, side)));

@@ -43,6 +43,10 @@ class Forest {
   // The key is in the tree.
   void erase_entry(TreeIndex tree, TreeEntry key);
 
+  template <typename Source>
+  [[nodiscard]] bool is_empty(const Source& source) const {
+    return nodes_.get_used_count(source) == 0;
+  }
   // Returns kNoSlot if the key is not in the tree.
   [[nodiscard]] Slot find_slot(NewestLayer source, TreeIndex tree, TreeEntry key) const;
   [[nodiscard]] Slot find_slot(const state::View& view, TreeIndex tree, TreeEntry key) const;

@@ -23,6 +23,7 @@ class MarketIndex {
   template <typename Source>
   [[nodiscard]] std::vector<Slot> list_slots(const Source& source, AccountId account, MarketId market, OrderId first_id,
                                              std::size_t max_count) const {
+    if (forest_.is_empty(source)) return {};
     const TreeEntry first_key = make_entry({.id = first_id, .account = account, .market_index = market.value});
     std::vector<Slot> slots;
     forest_.visit_entries(source, get_account_tree(account), first_key, [&](TreeEntry entry) {

@@ -114,6 +114,7 @@ std::optional<std::uint64_t> fit_reduced_order(const BlockContext& block, Slot s
 void review_closing_orders(BlockContext& block, AccountHandle account, MarketId market) {
   const Orders& orders = block.state.orders;
   std::vector<Slot> slots = block.list_closing_orders(account.id, market);
+  if (slots.empty()) return;
   std::ranges::stable_sort(slots, std::greater{}, [&](Slot slot) {
     const Order& order = orders.get_order(kNewestLayer, slot);
     return get_sign(order.get_side()) * order.price.value;
