@@ -39,7 +39,12 @@ class Pool : public Table<T> {
     return slot;
   }
 
-  void prefetch_next_allocation() const { this->prefetch_for_write(header_.get(0).first_free_slot); }
+  // Returns the slot of the next allocation.
+  [[nodiscard]] Slot get_next_slot() const {
+    const PoolHeader& header = header_.get(0);
+    return header.first_free_slot == kNoSlot ? header.last_slot + 1 : header.first_free_slot;
+  }
+  void prefetch_next_allocation() const { this->prefetch_for_write(get_next_slot()); }
 
   [[nodiscard]] Slot add_record(const T& record) {
     const Slot slot = allocate_slot();

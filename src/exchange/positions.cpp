@@ -70,6 +70,7 @@ void Positions::store_position(Slot slot, const PositionChange& change) {
   if (slot == kNoSlot) {
     slot = positions_.allocate_slot();
     positions_.prefetch_next_allocation();
+    links_.prefetch_for_write(positions_.get_next_slot());
     index_.insert_slot(hash_key(position.account, position.get_market()), slot);
     account_index_.insert_entry(get_account_tree(position.account), make_account_entry(position, slot));
   } else if (is_renewed || position.size == 0) {
@@ -116,7 +117,11 @@ void Positions::rebuild_indexes() {
 }
 
 void Positions::prefetch_trades(const PrefetchBatch<Trade>& trades) const {
+  const auto get_list = [](const Trade& trade) {
+    return get_side_index(trade.market, trade.size_change > 0 ? Side::buy : Side::sell);
+  };
   for (const Trade& trade : trades) index_.prefetch_bucket(hash_key(trade.account, trade.market));
+  prefetch_writes(last_slots_, trades, get_list);
   PrefetchBatch<Slot> slots;
   PrefetchBatch<Forest::Search> new_entries;
   for (const Trade& trade : trades) {
@@ -125,6 +130,7 @@ void Positions::prefetch_trades(const PrefetchBatch<Trade>& trades) const {
   }
   prefetch_writes(links_, slots);
   prefetch_writes(positions_, slots);
+  prefetch_writes(links_, trades, [&](const Trade& trade) { return last_slots_.get(get_list(trade)); });
   account_index_.prefetch_searches(new_entries);
   for (const Slot slot : slots) {
     links_.prefetch_for_write(links_.get(slot).previous);

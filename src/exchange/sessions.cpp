@@ -16,6 +16,7 @@ void Sessions::advance_session(const SessionKey& key, Session session, std::uint
   Slot slot = session.slot;
   if (!session.has_record()) {
     slot = records_.add_record({key.account, creation_count_.mutate(0)++, key.signer, key.nonce});
+    records_.prefetch_next_allocation();
     ++record_counts_.mutate(key.account.value);
     index_.insert_slot(hash_key(key), slot);
   }
@@ -67,6 +68,15 @@ void Sessions::remove_expired_sessions(UnixTimeMs time_ms, std::uint32_t max_cou
     --record_counts_.mutate(records_.get(slot).account.value);
     records_.release_slot(slot);
   }
+}
+
+void Sessions::prefetch_records(const PrefetchBatch<std::uint32_t>& hashes,
+                                const PrefetchBatch<AccountId>& accounts) const {
+  PrefetchBatch<Slot> slots;
+  for (const std::uint32_t hash : hashes) slots.push_back(index_.predict_slot(hash));
+  prefetch_writes(records_, slots);
+  for (std::size_t index = 0; index < slots.size(); ++index)
+    record_counts_.prefetch_for_write(accounts[index].value * static_cast<std::uint32_t>(slots[index] == kNoSlot));
 }
 
 void Sessions::rebuild_indexes() {

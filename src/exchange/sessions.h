@@ -61,9 +61,9 @@ class Sessions {
   [[nodiscard]] std::uint32_t hash_key(const SessionKey& key) const {
     return hasher_.hash_pair((std::uint64_t{hasher_.hash_key(key.signer)} << 32U) | key.account.value, key.nonce);
   }
-  // The two stages before find_session().
+  // The two stages before find_session(). accounts[index] has the session with hashes[index].
   void prefetch_buckets(const PrefetchBatch<std::uint32_t>& hashes) const { index_.prefetch_buckets(hashes); }
-  void prefetch_record(std::uint32_t hash) const { records_.prefetch_for_write(index_.predict_slot(hash)); }
+  void prefetch_records(const PrefetchBatch<std::uint32_t>& hashes, const PrefetchBatch<AccountId>& accounts) const;
 
   void rebuild_indexes();
 
