@@ -145,7 +145,7 @@ void BlockExecutor::stop_pipeline() {
   pipeline_input_.reset();
 }
 
-void BlockExecutor::decode_window(const BlockInput& input, Window& window) {
+[[gnu::flatten]] void BlockExecutor::decode_window(const BlockInput& input, Window& window) {
   const std::span<const OrderedRequest> requests = window.requests;
   if (window.bodies.size() < requests.size()) window.bodies.resize(requests.size());
   for (std::size_t index = 0, prefetched_count = 0; index < requests.size(); ++index) {

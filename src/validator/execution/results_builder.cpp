@@ -1,6 +1,25 @@
 #include "execution/results_builder.h"
 
 namespace furrow::execution {
+namespace {
+
+// With its fields inlined, each integer's length has its own entry in the branch predictor.
+template <typename T>
+[[gnu::flatten]] bool try_write_event(Writer& writer, const exchange::Event& event) {
+  const T* const alternative = std::get_if<T>(&event);
+  if (alternative == nullptr) return false;
+  static_assert(boost::mp11::mp_find<exchange::Event, T>::value < Codec<exchange::Event>::kFirstDelimitedIndex);
+  writer.write_varint(event.index());
+  write_value(writer, *alternative);
+  return true;
+}
+
+template <typename... FrequentEvents>
+void write_event(Writer& writer, const exchange::Event& event) {
+  if (!(try_write_event<FrequentEvents>(writer, event) || ...)) write_value(writer, event);
+}
+
+}  // namespace
 
 std::size_t ResultsBuilder::get_open_page_size() const {
   return pages_.size() - (page_end_offsets_.empty() ? 0 : page_end_offsets_.back());
@@ -8,7 +27,10 @@ std::size_t ResultsBuilder::get_open_page_size() const {
 
 void ResultsBuilder::add_receipt(const std::optional<RequestId>& request_id, std::span<const exchange::Event> events) {
   events_.clear();
-  for (const exchange::Event& event : events) write_value(events_, event);
+  for (const exchange::Event& event : events) {
+    write_event<exchange::OrderPlaced, exchange::OrderCancelled, exchange::Fill, exchange::OrderReplaced>(events_,
+                                                                                                          event);
+  }
   add_encoded_receipt(request_id, events_.get_view());
 }
 
