@@ -1,5 +1,6 @@
 // The books are derived, so a proof needs a hashed copy of their best levels.
 
+#include "common/assert.h"
 #include "exchange/provable_tables.h"
 #include "exchange/rules.h"
 
@@ -9,8 +10,8 @@ namespace {
 constexpr UnixTimeMs kCopyPeriodMs = 250;
 // Bounds the work of leaving out the orders that await their removal.
 constexpr std::uint32_t kMaxOrderVisitsPerSide = 256;
-constexpr std::size_t kMarketsPerBatch = 8;
-static_assert(kMarketsPerBatch * 2 * kProvenBookDepth <= kMaxPrefetchBatchSize);
+constexpr std::size_t kSidesPerBatch = 16;
+static_assert(kSidesPerBatch * kProvenBookDepth <= kMaxPrefetchBatchSize);
 
 class BookCopier {
  public:
@@ -22,12 +23,25 @@ class BookCopier {
                              state_.accounts.find_due_cancel_all(block.globals.time_ms) ||
                              !state_.orders.list_expired_orders(block.globals.time_ms, 1).empty()} {}
 
+  // A side is watched while its copy is known to be current.
   void copy_books(std::span<const MarketId> markets) const {
-    for (std::size_t offset = 0; offset < markets.size(); offset += kMarketsPerBatch) {
-      const auto batch = markets.subspan(offset, std::min(kMarketsPerBatch, markets.size() - offset));
-      for (const MarketId market : batch) prefetch_copy(market);
+    std::vector<BookSide> changed_sides;
+    for (const MarketId market : markets) {
+      state_.book_headers.mutate(market.value) = {block_.globals.height, block_.globals.time_ms};
+      for (const Side side : {Side::buy, Side::sell}) {
+        if (has_pending_cancels_ || !books_.is_watched({market, side})) {
+          changed_sides.push_back({market, side});
+        } else if (state_.verifies_caches) {
+          verify_copy({market, side});
+        }
+      }
+    }
+    for (std::size_t offset = 0; offset < changed_sides.size(); offset += kSidesPerBatch) {
+      const auto batch =
+          std::span{changed_sides}.subspan(offset, std::min(kSidesPerBatch, changed_sides.size() - offset));
+      for (const BookSide book_side : batch) prefetch_copy(book_side);
       books_.prefetch_first_levels(batch, kProvenBookDepth);
-      for (const MarketId market : batch) copy_book(market);
+      for (const BookSide book_side : batch) copy_side(book_side);
     }
   }
 
@@ -37,24 +51,32 @@ class BookCopier {
     bool is_exact = true;
   };
 
-  void prefetch_copy(MarketId market) const {
+  void prefetch_copy(BookSide book_side) const {
     constexpr std::uint32_t kLevelsPerLine = state::kCacheLineSize / sizeof(BookLevelRecord);
-    for (std::uint32_t offset = 0; offset < 2 * kProvenBookDepth; offset += kLevelsPerLine)
-      state_.book_levels.prefetch_for_write(get_first_level_index(market, Side::buy) + offset);
-    state_.book_headers.prefetch_for_write(market.value);
+    for (std::uint32_t offset = 0; offset < kProvenBookDepth; offset += kLevelsPerLine)
+      state_.book_levels.prefetch_for_write(get_first_level_index(book_side.market, book_side.side) + offset);
   }
 
-  void copy_book(MarketId market) const {
-    BookHeader header{block_.globals.height, block_.globals.time_ms};
-    for (const Side side : {Side::buy, Side::sell}) {
-      const SideCopy copy = read_side(market, side);
-      if (!copy.is_exact) header.may_include_cancelled_orders = 1;
-      for (std::uint64_t index = get_first_level_index(market, side); const BookLevelRecord& level : copy.levels) {
-        if (state_.book_levels.get(index) != level) state_.book_levels.mutate(index) = level;
-        ++index;
-      }
+  void copy_side(BookSide book_side) const {
+    const auto [market, side] = book_side;
+    const SideCopy copy = read_side(market, side);
+    if (!copy.is_exact) state_.book_headers.mutate(market.value).may_include_cancelled_orders = 1;
+    for (std::uint64_t index = get_first_level_index(market, side); const BookLevelRecord& level : copy.levels) {
+      if (state_.book_levels.get(index) != level) state_.book_levels.mutate(index) = level;
+      ++index;
     }
-    state_.book_headers.mutate(market.value) = header;
+    has_pending_cancels_ ? state_.orders.end_watch(book_side)
+                         : state_.orders.watch_levels(book_side, copy.levels.back().price);
+  }
+
+  void verify_copy(BookSide book_side) const {
+    const auto [market, side] = book_side;
+    const SideCopy copy = read_side(market, side);
+    for (std::uint64_t index = get_first_level_index(market, side); const BookLevelRecord& level : copy.levels) {
+      FURROW_ASSERT(state_.book_levels.get(index) == level, "market={} is watched, but its copy differs at index={}",
+                    market.value, index);
+      ++index;
+    }
   }
 
   [[nodiscard]] SideCopy read_side(MarketId market, Side side) const {

@@ -36,6 +36,7 @@ Books::Books(state::Store& store, const ExchangeConfig& config, const state::Der
       levels_{store, get_order_capacity(config.limits)},
       links_{links},
       best_levels_{store, 2 * kMaxMarketCount},
+      watched_end_ranks_{store, 2 * kMaxMarketCount},
       level_index_{store, get_order_capacity(config.limits), hasher},
       ranks_{store, 2 * kMaxMarketCount, get_order_capacity(config.limits), hasher} {}
 
@@ -50,6 +51,7 @@ Slot Books::add_level(Key key, Level level) {
 
 void Books::append_order(Slot order, MarketId market, Side side, Price price, Quantity quantity) {
   const Key key = make_key({market, side, price});
+  record_change(key);
   Slot level_slot = find_level(kNewestLayer, key);
   if (level_slot == kNoSlot) {
     level_slot = add_level(key, {.price = price, .first_order = order});
@@ -73,8 +75,9 @@ void Books::remove_order(Slot order, MarketId market, Side side, Quantity quanti
   const Slot next_order = links_.get(order).next_order;
   const Slot level_slot = links_.get(order).level;
   Level& level = levels_.mutate(level_slot);
+  const Key key = make_key({market, side, level.price});
+  record_change(key);
   if (--level.order_count == 0) {
-    const Key key = make_key({market, side, level.price});
     level_index_.erase_slot(hash_key(key), level_slot);
     ranks_.erase_rank(key);
     levels_.release_slot(level_slot);
@@ -84,6 +87,11 @@ void Books::remove_order(Slot order, MarketId market, Side side, Quantity quanti
   level.subtract_quantity(quantity);
   (previous_order == kNoSlot ? level.first_order : links_.mutate(previous_order).next_order) = next_order;
   (next_order == kNoSlot ? level.last_order : links_.mutate(next_order).previous_order) = previous_order;
+}
+
+void Books::watch_levels(BookSide book_side, Price last_price) {
+  watched_end_ranks_.mutate(get_side_index(book_side.market, book_side.side)) =
+      last_price.value == 0 ? UINT32_MAX : get_price_rank(book_side.side, last_price) + 1;
 }
 
 void Books::update_best_level(Key first_key) {
@@ -114,13 +122,13 @@ void Books::prefetch_best_levels(const PrefetchBatch<MarketId>& markets) const {
   }
 }
 
-void Books::prefetch_first_levels(std::span<const MarketId> markets, std::size_t count) const {
-  prefetch_best_levels({markets.begin(), markets.end()});
+void Books::prefetch_first_levels(std::span<const BookSide> sides, std::size_t count) const {
+  prefetch_reads(levels_, sides, [&](BookSide book_side) {
+    return best_levels_.get(get_side_index(book_side.market, book_side.side));
+  });
   PrefetchBatch<Key> first_keys;
-  for (const MarketId market : markets) {
-    for (const Side side : {Side::buy, Side::sell})
-      first_keys.push_back(make_key({market, side, get_best_level(market, side).price}));
-  }
+  for (const auto [market, side] : sides)
+    first_keys.push_back(make_key({market, side, get_best_level(market, side).price}));
   ranks_.prefetch_visits(first_keys);
   PrefetchBatch<std::uint32_t> hashes;
   for (const Key first_key : first_keys) {

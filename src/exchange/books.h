@@ -18,6 +18,11 @@ namespace furrow::exchange {
   return side == Side::buy ? kMaxPrice.value - price.value : price.value;
 }
 
+struct BookSide {
+  MarketId market;
+  Side side{};
+};
+
 struct LevelKey {
   MarketId market;
   Side side{};
@@ -48,7 +53,9 @@ class Books {
   // Adds `order` to the end of its level's queue.
   void append_order(Slot order, MarketId market, Side side, Price price, Quantity quantity);
   void reduce_order(Slot order, Quantity reduction) {
-    levels_.mutate(links_.get(order).level).subtract_quantity(reduction);
+    Level& level = levels_.mutate(links_.get(order).level);
+    level.subtract_quantity(reduction);
+    record_change({level.side_index, get_price_rank(static_cast<Side>(level.side_index % 2), level.price)});
   }
   void remove_order(Slot order, MarketId market, Side side, Quantity quantity);
 
@@ -64,6 +71,12 @@ class Books {
     return best_price.value != 0 && !is_more_aggressive(side, best_price, price);
   }
 
+  // Until a level at `last_price` or a better one changes, is_watched() is true. Price 0 stands for the whole side.
+  void watch_levels(BookSide book_side, Price last_price);
+  void end_watch(BookSide book_side) { record_change({get_side_index(book_side.market, book_side.side), 0}); }
+  [[nodiscard]] bool is_watched(BookSide book_side) const {
+    return watched_end_ranks_.get(get_side_index(book_side.market, book_side.side)) != 0;
+  }
   // Returns kNoSlot for the last order of a level.
   [[nodiscard]] Slot get_next_order(Slot order) const { return links_.get(order).next_order; }
 
@@ -88,8 +101,8 @@ class Books {
 
   // For get_best_level() of both sides.
   void prefetch_best_levels(const PrefetchBatch<MarketId>& markets) const;
-  // For visit_levels() of `count` levels from the best one, on both sides.
-  void prefetch_first_levels(std::span<const MarketId> markets, std::size_t count) const;
+  // For visit_levels() of `count` levels from the best one.
+  void prefetch_first_levels(std::span<const BookSide> sides, std::size_t count) const;
   void prefetch_appends(const PrefetchBatch<LevelKey>& keys) const;
   // keys[index] is the level of orders[index].
   void prefetch_removals(const PrefetchBatch<Slot>& orders, const PrefetchBatch<LevelKey>& keys) const;
@@ -118,6 +131,9 @@ class Books {
     ranks_.visit_ranks(source, first_key,
                        [&](std::uint32_t rank) { return visit(find_level(source, {first_key.set_index, rank})); });
   }
+  void record_change(Key key) {
+    if (key.rank < watched_end_ranks_.get(key.set_index)) watched_end_ranks_.mutate(key.set_index) = 0;
+  }
   Slot add_level(Key key, Level level);
   // No level precedes `first_key`.
   void update_best_level(Key first_key);
@@ -128,8 +144,9 @@ class Books {
 
   SeededHasher hasher_;
   DerivedPool<Level> levels_;
-  state::DerivedTable<OrderLinks> links_;  // By order slot.
-  state::DerivedTable<Slot> best_levels_;  // By side index.
+  state::DerivedTable<OrderLinks> links_;                 // By order slot.
+  state::DerivedTable<Slot> best_levels_;                 // By side index.
+  state::DerivedTable<std::uint32_t> watched_end_ranks_;  // Likewise.
   HashIndex level_index_;
   RankSets ranks_;  // Of the levels, by side index.
 };

@@ -28,6 +28,7 @@ struct State {
   State(ExchangeConfig exchange_config, state::Store& store, const SeededHasher& hasher, bool verifies_caches)
       : config{std::move(exchange_config)},
         amounts{config},
+        verifies_caches{verifies_caches},
         globals{store, 1, kGlobalsTable.first_page},
         markets{store, config, amounts, work},
         accounts{store, config.limits, hasher},
@@ -73,6 +74,7 @@ struct State {
   ExchangeConfig config;  // Of the open block. Only the markets and the keys change.
   std::shared_ptr<const StoredConfig::Contents> config_source;
   const ResourceAmounts amounts;
+  const bool verifies_caches;  // See DerivedStateOptions.
   state::HashedTable<Globals> globals;
   Markets markets;
   Accounts accounts;
