@@ -23,6 +23,7 @@ class ImpactPriceSearch {
 
   [[nodiscard]] std::optional<Price> find_price() {
     const Price oracle_price = state_.markets.get_market(kNewestLayer, market_).oracle_price;
+    prefetch_orders(oracle_price);
     std::uint32_t level_count = 0;
     std::optional<Price> impact_price;
     books_.visit_levels({market_, side_, books_.get_best_level(market_, side_).price}, [&](const Books::Level& level) {
@@ -43,6 +44,29 @@ class ImpactPriceSearch {
     FillTerms terms;
     Int128 trade_key_loss = 0;
   };
+
+  // Follows the queues of the first levels together, so that their cache misses overlap.
+  void prefetch_orders(Price oracle_price) const {
+    constexpr std::size_t kMaxPrefetchedLevelCount = 32;
+    constexpr std::size_t kMaxQueueDepth = 4;
+    if (!books_.is_crossed_by(market_, get_opposite_side(side_), oracle_price)) return;
+    PrefetchBatch<Slot> slots;
+    Int128 notional = 0;
+    books_.visit_levels({market_, side_, books_.get_best_level(market_, side_).price}, [&](const Books::Level& level) {
+      if (!is_more_aggressive(side_, level.price, oracle_price)) return false;
+      slots.push_back(level.first_order);
+      notional += Int128{level.get_quantity().value} * level.price.value;
+      return notional < missing_notional_ && slots.size() < kMaxPrefetchedLevelCount;
+    });
+    PrefetchBatch<AccountId> accounts;
+    for (std::size_t depth = 0; depth < kMaxQueueDepth && !slots.empty(); ++depth) {
+      state_.orders.prefetch_queue_entries(slots);
+      for (Slot& slot : slots) accounts.push_back(get_order(std::exchange(slot, books_.get_next_order(slot))).account);
+      slots.erase(std::remove(slots.begin(), slots.end(), kNoSlot), slots.end());
+    }
+    state_.accounts.prefetch_accounts_for_read(accounts);
+    state_.portfolios.prefetch_valuations(state_.accounts, accounts);
+  }
 
   [[nodiscard]] const Order& get_order(Slot slot) const { return state_.orders.get_order(kNewestLayer, slot); }
   // An order of this block may be cancelled before any taker can reach it, so it does not count.
