@@ -92,10 +92,9 @@ bool PageLog::enable_huge_page(PageIndex page) {
 }
 
 void PageLog::populate_links(PageIndex first_page, PageIndex page_count) const {
-  constexpr std::size_t kSmallPageSize = 4'096;
-  const std::size_t offset = first_page / LinkGroup::kPageCount * sizeof(LinkGroup) / kSmallPageSize * kSmallPageSize;
+  const std::size_t first_group = first_page / LinkGroup::kPageCount;
   const std::size_t last_group = (first_page + page_count - 1) / LinkGroup::kPageCount;
-  links_.populate_pages(offset, ((last_group + 1) * sizeof(LinkGroup)) - offset);
+  links_.populate_pages(first_group * sizeof(LinkGroup), (last_group + 1 - first_group) * sizeof(LinkGroup));
 }
 
 void PageLog::allocate_ahead(PageIndex page) {
