@@ -30,7 +30,10 @@ Four smaller rules close the prototype's gaps:
 - The present leader waits up to 20 ms if it has some signatures, but neither a quorum's nor an answer. An answer that had reached only some validators otherwise left the term with the late leader.
 - If the term starts nevertheless, a leader that still owes its answer is suspected after three round times, at least 50 ms. That wait includes its present round trip, because a view change demotes it.
 
-Wide-area networks are unchanged: a round there is as long as a typical pause, and distant leaders announce already.
+Wide-area networks have no probes. A round there is about as long as a typical pause, and distant leaders announce already. They gain only the rule on late wakeups: on three sites with 4 of 31 validators under `steal`, long rounds
+fell from 15.8 and 10.2% of the time to 9.3 and 8.0%. Probes should remove the rest, but need a lead of about twelve pipelined heights, and were not built.
+
+A leader that stops in mid-term without any earlier sign still costs the view timer, about 250 ms. Probing it would save at most half of that, and would demote honest leaders for pauses of 100 ms, which frees faulty ones. Not built.
 
 ## Results
 
@@ -45,6 +48,15 @@ Wide-area networks are unchanged: a round there is as long as a typical pause, a
 | | `quota` | 27 / 118, 3.8% | 26 / 31, 0% |
 
 The p99 of 83 ms is that of the bursts. The rule on late wakeups changed nothing on 100 validators, where a starved validator's share of the QCs stays low. On 16 it removed one view change in 120 s, and the longest latency fell from 335 to 99 ms.
+
+On 100 validators on 34 machines, with the daily load and 12 validators limited to a quarter of a core (one run each, on different machines, and the second build has other changes too):
+
+| | p50 / p99 | Longest gap between commits | Rounds over 50 ms | Of those, at a new leader |
+|---|---|---|---|---|
+| Before | 148 / 905 ms | 912 ms | 31% of the time | 30 points |
+| After | 116 / 360 ms | 67 ms | 3.1% | 0.3 |
+
+The rest are rounds with large or broadcast payloads, and all of the slowest 1% of the orders took the broadcast route.
 
 With ten liars of 31, two seeds each:
 

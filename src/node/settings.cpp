@@ -81,7 +81,7 @@ std::vector<Setting> list_network_settings(NodeConfig& config) {
 std::vector<Setting> list_consensus_settings(consensus::Options& consensus) {
   return {
       {"consensus.use_hand_over", &consensus.use_hand_over,
-       "Whether this validator hands the rest of its term to a faster one while it is slow or distant."},
+       "Whether this validator hands its terms over while it is slow or distant, and probes other leaders."},
       {"consensus.use_early_proposals", &consensus.use_early_proposals,
        "Whether this validator, on a wide-area network, sends its next block before the previous one is certified."},
       {"consensus.max_round_processing_ms", refer_to_integer(consensus.max_round_processing_ms),
