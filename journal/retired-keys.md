@@ -19,9 +19,9 @@ be reached. Old results must still verify: a bridge resumes from its cursor, and
 | Follow `previous_header_hash` upwards from the old header | Nothing is authentic until the end, so a timeout loses all progress and a false endpoint can waste it |
 | **Follow it downwards from a header of current keys** | Chosen. Each page is authentic on arrival, so any endpoint resumes at the last checkpoint |
 
-The chain is needed if a signer's key was retired before the trusted epoch. So listings, upgrades and moves cost nothing. Without a trusted epoch it was needed if at most f signers
-still had their keys, [until that broke results below a gap](bugs/gap-made-results-unverifiable.md). Of f + 1 current signers one is correct, so the header is not invented. But one correct vote is no commit:
-with leaked keys, f faulty validators could complete the certificate of an abandoned block. So f + 1 are not enough below a trusted epoch, which promises that retired keys forge nothing.
+The chain is needed if a signer's key was retired before the trusted epoch, or if at most f signers still have their keys. So listings, upgrades and moves cost nothing,
+and without a trusted epoch so do the first 33 replacements among 100 validators. Of f + 1 current signers one is correct, so the header is not invented. But one correct vote is no commit:
+with leaked keys, f faulty validators could complete the certificate of an abandoned block. So that rule is not enough below a trusted epoch, which promises that retired keys forge nothing.
 
 The cost is linear in the distance to the last replacement, once for each client. On 4 validators that shared three loaded cores with the client, a page of 4,096 headers
 has 1.4 MB and takes the node 50 to 80 ms. A distance of 192,000 blocks took TypeScript 12.6 s, and Python under 8 s; further blocks nearby took 4 to 90 ms.

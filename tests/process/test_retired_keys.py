@@ -146,17 +146,13 @@ def test_python_names_the_history_id_unless_its_only_endpoint_is_trusted(chain):
 
 
 @pytest.mark.parametrize("client_name", CLIENT_NAMES)
-@pytest.mark.parametrize("retired_count", [1, 3])
-def test_only_a_trusted_epoch_demands_headers(chain, client_name, retired_count):
-    """The endpoint serves no headers, like an archive with a gap."""
-    page = chain.page | {name: chain.page[name][:retired_count] for name in ("proofs", "encoded_blocks")}
-    page["epoch"] = retired_count
+def test_only_a_trusted_epoch_demands_headers_if_over_f_signers_are_current(chain, client_name):
+    """The endpoint has two epochs, so one key is retired, and serves no headers, like an archive with a gap."""
+    page = chain.page | {"epoch": 1, **{name: chain.page[name][:1] for name in ("proofs", "encoded_blocks")}}
+    block_id = page["proofs"][0]["certificate"]["data"]["committed_header"]["block_id"]
     state = copy.deepcopy(chain.old_state)
     chain.sign_certificate(state.finality.certificate, chain.chain_id)
-    history_id = chain.chain_id
-    for proof in page["proofs"]:
-        block_id = proof["certificate"]["data"]["committed_header"]["block_id"]
-        history_id = compute_digest(EPOCH_HISTORY_DOMAIN, history_id + bytes.fromhex(block_id))
+    history_id = compute_digest(EPOCH_HISTORY_DOMAIN, chain.chain_id + bytes.fromhex(block_id)).hex()
 
     def make_archive():
         invalid_state = copy.deepcopy(state)  # It makes the client fetch the epochs.
@@ -171,7 +167,7 @@ def test_only_a_trusted_epoch_demands_headers(chain, client_name, retired_count)
 
         return ByteProxy(answer_query)
 
-    reader = dataclasses.replace(chain.reader, trusted_epoch_id=history_id.hex(), timeout_s=REJECTION_TIMEOUT_S)
+    reader = dataclasses.replace(chain.reader, trusted_epoch_id=history_id, timeout_s=REJECTION_TIMEOUT_S)
     assert reader.read_height(client_name, make_archive()) is None
     reader = dataclasses.replace(chain.reader, trusted_epoch_id=None)
     # The command asks each endpoint only once.

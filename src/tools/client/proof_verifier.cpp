@@ -10,6 +10,14 @@ void insert_bounded(std::map<Height, T>& cache, Height height, const T& value) {
   if (cache.size() > ProofVerifier::kMaxCachedHeights) cache.erase(cache.begin());
 }
 
+std::size_t count_current_signers(const EpochHistory& epochs, const QuorumCertificate& certificate) {
+  const auto& validators = epochs.find_chain(certificate.get_committed_height()).get_genesis().validators;
+  const auto& latest_validators = epochs.get_latest_chain().get_genesis().validators;
+  return static_cast<std::size_t>(std::ranges::count_if(certificate.signatures, [&](const ValidatorSignature& entry) {
+    return validators.at(entry.signer).public_key == latest_validators.at(entry.signer).public_key;
+  }));
+}
+
 // Accepts `known_signatures`, which are valid for the same message and sorted by signer, without a check.
 class IncrementalVerifier final : public crypto::Verifier {
  public:
@@ -100,7 +108,9 @@ Result<void> ProofVerifier::verify_certificate(const QuorumCertificate& certific
   FURROW_RETURN_IF_ERROR(verify_signatures(certificate));
   const std::optional<ExecutionHeader>& header = certificate.data.committed_header;
   const std::scoped_lock lock{mutex_};
-  if (!trusted_epochs_->has_retired_signer(certificate) || (header && linked_headers_.contains(*header))) return {};
+  const bool needs_link = trusted_epochs_->has_retired_signer(certificate) ||
+                          count_current_signers(*epochs_, certificate) <= chain_.get_max_faulty_count();
+  if (!needs_link || (header && linked_headers_.contains(*header))) return {};
   return make_error("a retired key has signed height {}, and no headers link that to epoch {}",
                     certificate.get_committed_height(), epochs_->get_latest_number());
 }

@@ -44,7 +44,7 @@ class ProofVerifier {
   // It fails for a certificate of an unknown epoch too.
   [[nodiscard]] Result<void> verify_signatures(const QuorumCertificate& certificate);
   // The same, and the certified header must be among the linked ones if a signer's key was retired before the trusted
-  // epoch.
+  // epoch, or if at most f signers still have their keys.
   [[nodiscard]] Result<void> verify_certificate(const QuorumCertificate& certificate);
   // Calls access(LinkedHeaders&) under the lock.
   auto access_linked_headers(const auto& access) {

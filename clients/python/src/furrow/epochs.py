@@ -73,7 +73,8 @@ class EpochHistory:
         if self.missing_id == genesis.chain_id:
             self.missing_id = None
         self._trusted_epoch = self.epochs[0]
-        self._quorum = len(genesis.validators) - get_max_faulty_count(genesis)
+        self._max_faulty_count = get_max_faulty_count(genesis)
+        self._quorum = len(genesis.validators) - self._max_faulty_count
         self._checker = SignatureChecker()
         self._verified_signatures: dict[bytes, list[ValidatorSignature]] = {}  # By vote digest, oldest first.
         self._certified_epochs: dict[bytes, Epoch] = {}  # By history id. The candidates share it.
@@ -108,13 +109,18 @@ class EpochHistory:
     def find_unlinked_height(self, certificate: QuorumCertificate) -> int | None:
         """Returns the committed height if the signatures do not suffice, and `linked_headers` lacks the header.
 
-        They suffice if no signer's key was retired before the trusted epoch.
+        They suffice if no signer's key was retired before the trusted epoch, and f + 1 signers still have their keys.
         """
-        header, trusted = certificate.data.committed_header, self._trusted_epoch
-        if header is None or header.height > trusted.root_height:
+        header, latest, trusted = certificate.data.committed_header, self.epochs[-1], self._trusted_epoch
+        if header is None or header.height > latest.root_height:
             return None
         keys, signers = self.find_epoch(header.height).public_keys, [entry.signer for entry in certificate.signatures]
-        if all(keys[signer : signer + 1] == trusted.public_keys[signer : signer + 1] for signer in signers):
+
+        def count_retired_signers(epoch: Epoch) -> int:
+            return sum(keys[signer : signer + 1] != epoch.public_keys[signer : signer + 1] for signer in signers)
+
+        is_distrusted = header.height <= trusted.root_height and count_retired_signers(trusted) > 0
+        if not is_distrusted and count_retired_signers(latest) < self._quorum - self._max_faulty_count:
             return None
         return None if self.linked_headers.contains_header(header) else header.height
 

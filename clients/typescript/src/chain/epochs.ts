@@ -9,7 +9,7 @@ import { applyOperations } from "./changes.js";
 import { computeDigest } from "./digests.js";
 import type { Genesis } from "./genesis.js";
 import { LinkedHeaders } from "./linked-headers.js";
-import { ValidatorSet } from "./validator-set.js";
+import { getMaxFaultyCount, ValidatorSet } from "./validator-set.js";
 
 const CLOSING_BLOCK_PREFIX = Uint8Array.of(0, 0);
 const MAX_CACHED_CERTIFICATES = 256;
@@ -89,13 +89,17 @@ export class EpochHistory {
 
   /**
    * Whether the signatures do not suffice, and `linkedHeaders` lacks the certified `header`. They suffice if no signer's
-   * key was retired before the trusted epoch.
+   * key was retired before the trusted epoch, and f + 1 signers still have their keys.
    */
   isUnlinked({ signatures }: QuorumCertificate, header: ExecutionHeader): boolean {
     const epoch = this.findEpoch(header.height);
-    if (epoch.number >= this.trustedEpoch.number) return false;
-    const hasRetiredSigner = signatures.some(({ signer }) => !hasEqualKey(epoch, this.trustedEpoch, signer));
-    return hasRetiredSigner && !this.linkedHeaders.containsHeader(header);
+    if (epoch === this.latest) return false;
+    const countSignersIn = (other: Epoch) =>
+      signatures.filter(({ signer }) => hasEqualKey(epoch, other, signer)).length;
+    const needsLink =
+      (epoch.number < this.trustedEpoch.number && countSignersIn(this.trustedEpoch) < signatures.length) ||
+      countSignersIn(this.latest) <= getMaxFaultyCount(this.genesis.validators.length);
+    return needsLink && !this.linkedHeaders.containsHeader(header);
   }
 
   /** Returns the height above which every epoch has the latest epoch's keys. */
