@@ -56,6 +56,22 @@ struct Sha512 {
 
 constexpr std::size_t kChunkBytes = 64;
 
+// The state tree's nodes are most of the uniform messages. Their padding block is constant, and so is its schedule.
+constexpr std::size_t kTreeNodeBytes = 256;
+constexpr auto kNodePaddingInputs = [] {
+  std::array<std::uint32_t, Sha256::kRoundCount> words{1U << 31U};
+  words[15] = 8 * kTreeNodeBytes;
+  const auto compute_sigma = [](std::uint32_t word, SigmaCounts counts) {
+    return std::rotr(word, counts.first) ^ std::rotr(word, counts.second) ^ (word >> counts.third);
+  };
+  for (std::size_t round = 16; round < words.size(); ++round) {
+    words[round] = words[round - 16] + compute_sigma(words[round - 15], Sha256::kScheduleSigma0) + words[round - 7] +
+                   compute_sigma(words[round - 2], Sha256::kScheduleSigma1);
+  }
+  for (std::size_t round = 0; round < words.size(); ++round) words[round] += kSha2RoundConstants[round] >> 32U;
+  return words;
+}();
+
 // Truth tables of three-input bitwise functions.
 constexpr int kParity = 0x96;
 constexpr int kChoice = 0xca;
@@ -130,8 +146,12 @@ class LaneHasher {
       }
       compress_blocks();
     }
-    rows_[0].fill(swap_word_bytes(Lanes{0x80, 0, 0, 0, 0, 0, 0, __builtin_bswap64(messages[0].size() * 8)}));
-    compress_blocks();
+    if (messages[0].size() == kTreeNodeBytes) {
+      compress_node_padding();
+    } else {
+      rows_[0].fill(swap_word_bytes(Lanes{0x80, 0, 0, 0, 0, 0, 0, __builtin_bswap64(messages[0].size() * 8)}));
+      compress_blocks();
+    }
     // Row i receives the digests of lanes i and i + 8.
     Limbs<8> rows;
     FURROW_UNROLL
@@ -207,7 +227,22 @@ class LaneHasher {
     return block;
   }
 
-  // Runs 16 rounds. The working variables rotate through `state` instead of being moved.
+  // `input` is the round's constant plus its word. The working variables rotate through `state` instead of being moved.
+  FURROW_INLINE static void run_round(std::array<Vector, 8>& state, std::size_t round, Vector input) {
+    const std::size_t base = 16 - round;
+    const Vector a = state[base % 8];
+    const Vector e = state[(base + 4) % 8];
+    // The terms that do not depend on the previous round are summed first, which shortens the dependency chain.
+    const Vector early_sum = prevent_reassociation(state[(base + 7) % 8] + input);
+    const Vector choice = combine_bits<kChoice>(e, state[(base + 5) % 8], state[(base + 6) % 8]);
+    const Vector majority = combine_bits<kMajority>(a, state[(base + 1) % 8], state[(base + 2) % 8]);
+    const Vector sum = prevent_reassociation(prevent_reassociation(early_sum + choice) +
+                                             compute_sigma<Algorithm::kStateSigma1, false>(e));
+    state[(base + 3) % 8] += sum;
+    state[(base + 7) % 8] = sum + prevent_reassociation(majority + compute_sigma<Algorithm::kStateSigma0, false>(a));
+  }
+
+  // Runs 16 rounds.
   template <bool ExtendsSchedule>
   FURROW_INLINE static void run_rounds(std::array<Vector, 8>& state, Block& schedule, std::size_t first_round) {
     FURROW_UNROLL
@@ -217,19 +252,20 @@ class LaneHasher {
                            schedule[(round + 9) % 16] +
                            compute_sigma<Algorithm::kScheduleSigma1, true>(schedule[(round + 14) % 16]);
       }
-      const std::size_t base = 16 - round;
-      const Vector a = state[base % 8];
-      const Vector e = state[(base + 4) % 8];
-      const auto constant = static_cast<Word>(kSha2RoundConstants[first_round + round] >> kConstantShift);
-      // The terms that do not depend on the previous round are summed first, which shortens the dependency chain.
-      const Vector early_sum = prevent_reassociation(state[(base + 7) % 8] + schedule[round] + constant);
-      const Vector choice = combine_bits<kChoice>(e, state[(base + 5) % 8], state[(base + 6) % 8]);
-      const Vector majority = combine_bits<kMajority>(a, state[(base + 1) % 8], state[(base + 2) % 8]);
-      const Vector sum = prevent_reassociation(prevent_reassociation(early_sum + choice) +
-                                               compute_sigma<Algorithm::kStateSigma1, false>(e));
-      state[(base + 3) % 8] += sum;
-      state[(base + 7) % 8] = sum + prevent_reassociation(majority + compute_sigma<Algorithm::kStateSigma0, false>(a));
+      run_round(state, round,
+                schedule[round] + static_cast<Word>(kSha2RoundConstants[first_round + round] >> kConstantShift));
     }
+  }
+
+  void compress_node_padding() {
+    std::array<Vector, 8> state = state_;
+    for (std::size_t first_round = 0; first_round < Algorithm::kRoundCount; first_round += 16) {
+      FURROW_UNROLL
+      for (std::size_t round = 0; round < 16; ++round)
+        run_round(state, round, Vector{} + kNodePaddingInputs[first_round + round]);
+    }
+    FURROW_UNROLL
+    for (std::size_t index = 0; index < 8; ++index) state_[index] += state[index];
   }
 
   void compress_blocks() {
