@@ -347,8 +347,14 @@ void Client::check_routes(MonotonicTime now) {
     const MonotonicTime deadline = earliest_deadlines[endpoint];
     if (deadline == MonotonicTime::max()) continue;
     // While the whole chain stalls, a resend only adds load. A commit of a later request shows that it does not.
-    const bool is_slow = now >= deadline && (idle_count + 1 == earliest_deadlines.size() ||
-                                             progress_.is_overtaken(deadline - result_timeout / 2));
+    // Under overload, an endpoint that is slower than the others has a longer queue. The others would refuse part of
+    // the copies, and the rest would overtake the accepted requests of their sessions.
+    const bool is_queueing = requests_.size() > kMaxShortRouteLength &&
+                             now < overload_time_ + options_.resend_timeout &&
+                             now < commit_times_[endpoint] + options_.resend_timeout;
+    const bool is_slow =
+        now >= deadline && !is_queueing &&
+        (idle_count + 1 == earliest_deadlines.size() || progress_.is_overtaken(deadline - result_timeout / 2));
     const bool is_silent = !pool_.probe_endpoint(endpoint, now, options_.min_resend_timeout);
     if (!(is_slow || is_silent) || !pool_.demote_endpoint(endpoint, now)) continue;
     for (const auto& [route_id, route] : routes_) {

@@ -185,6 +185,9 @@ class Client {
   std::vector<EndpointIndex> other_chain_endpoints_;
   LatencyEstimator commit_latency_;
   CommitProgress progress_;
+  // When each endpoint last proved a commit, and when any last refused a request as `overloaded`.
+  std::vector<MonotonicTime> commit_times_{options_.endpoints.size(), MonotonicTime::min()};
+  MonotonicTime overload_time_ = MonotonicTime::min();
   MonotonicTime next_watch_check_time_;
   ClientCounters counters_;
   // Last, because the threads use the other members.

@@ -139,7 +139,10 @@ Result<void> Client::handle_frame(EndpointIndex endpoint, const RefusedFrame& fr
   const MonotonicTime now = read_monotonic_time();
   if (handlers_.on_refusal) handlers_.on_refusal(pool_.get_endpoint(endpoint), frame);
   if (is_outage(frame.code)) pool_.avoid_endpoint(endpoint, now + kOutageAvoidance);
-  if (frame.code == ErrorCode::overloaded) pool_.avoid_endpoint(endpoint, now + kOverloadAvoidance);
+  if (frame.code == ErrorCode::overloaded) {
+    pool_.avoid_endpoint(endpoint, now + kOverloadAvoidance);
+    overload_time_ = now;
+  }
   for (const RequestId& id : frame.request_ids) {
     if (const auto [request, version] = find_version(id); request != nullptr) {
       offset_send(*version, endpoint);
@@ -262,6 +265,7 @@ Result<void> Client::handle_frame(EndpointIndex endpoint, const CommittedFrame& 
     if (request->is_accepted)
       earliest_start_time = std::min(earliest_start_time, is_from_last_send ? request->send_time : request->start_time);
     progress_.record_commit(request->start_time, now);
+    commit_times_[endpoint] = now;
     if (Route* route = find_route(request->route_id); route != nullptr && route->endpoint == endpoint) {
       route->commit_time = now;
       route->failure_count = route->timeout_count = route->decline_count = 0;
