@@ -470,6 +470,35 @@ TEST_F(ClientTest, SessionSendsItsBacklogOnlyAsTheEndpointAnswers) {
   EXPECT_EQ(servers_[0].get_received_requests().size(), Route::kMaxAwaitedCount + 1);
 }
 
+// The first endpoint commits one request and refuses one. The second commits a later request.
+TEST_F(ClientTest, BulkTrafficStaysAtASlowEndpointThatCommitsDuringAnOverload) {
+  constexpr std::uint32_t kRequestCount = 100;
+  options_.retry_policy = RetryPolicy::none;
+  options_.max_faulty_endpoints = 0;
+  options_.resend_timeout = options_.response_timeout = 1min;
+  options_.min_resend_timeout = 2s;
+  std::vector<EncodedRequest> requests;
+  std::vector<Reply> slow_replies;
+  for (std::uint64_t id = 0; id <= kRequestCount; ++id) {
+    requests.push_back(make_request(50s, exchange::CancelOrder{{id}}));
+    slow_replies.push_back(make_reply(AcceptedFrame{{requests.back().id}}));
+  }
+  slow_replies[0].messages.push_back(encode(ServerFrame{make_commit({1}, 1, {}, requests[0].id)}));
+  slow_replies[1] = make_reply(RefusedFrame{{requests[1].id}, ErrorCode::overloaded});
+  add_server(slow_replies);
+  add_server({make_reply(make_commit({2}, 1, {}, requests.back().id))});
+  std::size_t outcome_count = 0;
+  Client client{verifier_, options_, {.on_outcome = [&](const Submission&, const Outcome&) { ++outcome_count; }}};
+  ASSERT_TRUE(client.connect_endpoints());
+  for (std::uint32_t index = 0; index < kRequestCount; ++index)
+    client.submit_request({.request = requests[index], .route_key = 2 * index});
+  while (outcome_count < 2) client.get_io_context().run_one();
+  client.get_io_context().run_for(1'200ms);
+  client.submit_request({.request = requests.back(), .route_key = 1});
+  client.get_io_context().run_for(1'500ms);
+  EXPECT_EQ(client.get_counters().resend_count, 0);
+}
+
 // Each request commits after a longer delay than the one before it, as in a chain that is late as a whole.
 TEST_F(ClientTest, BulkTrafficIsNotResentWhileRequestsCommitInOrder) {
   constexpr std::size_t kRequestCount = 100;
