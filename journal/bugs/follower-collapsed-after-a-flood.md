@@ -1,0 +1,22 @@
+# A follower collapsed after a flood
+
+Status: current.
+
+`follower_collapses_after_flood` sent a follower twice what its uplink carried, for 10 s. It then changed its upstream every 3 s, and 7 to 60% of another trader's orders committed within 5 s.
+
+The forwarder queued up to 16 MiB, took that backlog for the upstream's silence, and resent it behind itself.
+
+`ForwardingWindow` now limits the unanswered bytes to those answered in the last 500 ms, once all answers of 100 ms have taken longer than that. Answers in order to 256 KiB restart the answer timeout,
+so the backlog from before the first late answer causes no failover either. `ForwarderTest.BacklogOnASlowUplinkCausesNoFailover` and `SlowUplinkTest` check it.
+
+| Option | Result |
+|---|---|
+| Refuse while the oldest forwarding is late | Not built. An upstream holds its answers during a view change, which would refuse the daily load |
+| A window from `network.uplink_bytes_per_s` | Not built. It does nothing with the default on a slow link |
+| Higher ranks may exceed the window by 64 KiB | 9 of the trader's 150 orders were refused while the first backlog drained |
+| **Each higher rank may have 64 KiB of its own** | Chosen |
+
+## Cost
+
+A delay of 500 ms counts against the upstream in the review of deliveries, so a flooded follower still changes its upstream about once in 10 s, and resends one window. A flood of k times the link first queues for about k × 0.6 s.
+Small clients share their 64 KiB.

@@ -1,0 +1,69 @@
+# A shared window and an own window
+
+Status: current. It replaces the three stages of [admission-window](admission-window.md).
+
+## Problem
+
+Once sessions [no longer stalled](bugs/refused-cancel-stalled-its-session.md), committed orders still took 5 to 11 s under overload. A trace of one validator's window every 400 ms, on real processes, showed four causes.
+The simulator had shown none, because its load has no cancels and its clients never change their validator.
+
+| Seen | Cause |
+|---|---|
+| A backlog of 1.5 MB behind a window of 0.4 MB | The window was fully open at each validator without a late request of its own. Clients avoid a validator that refuses, and so found those |
+| The window doubled while links were saturated | It grew by twice the leaders' delays, which an overload itself causes |
+| 5 to 6.8 MB behind a window of 2.8 MB | The three reserves together added the whole peak rate: half for cancels, and a quarter of a window of about 1 s for each other |
+| The target delay rose from 340 to 600 ms and more | Queues inflate the round trip, and at a low capacity the window held 2.5 targets |
+
+## Design
+
+One window had two jobs: to share the capacity under overload, and to carry a steady load through a faulty leader's term. The second made it large, and everybody could fill it.
+
+- The **shared window** holds the target delay as soon as more than f authors have a late batch behind a real backlog. Every validator sees that, with or without clients. Before that it holds the tolerated delay, so it is never fully open.
+- The **own window** holds the tolerated delay of the validator's own rate, plus the leaders' delays. No other author's bytes count, which removed the rule for unproven authors.
+- The **overload level** closes the own window. It rises while the backlog reaches new maxima with 5% more offered than commits, or while over 5% is refused behind a queue. A saturated uplink sets it to 1.
+  The time of the last refusal switched six formulas, and now switches none. A refusal for the unexecuted balance no longer counts as overload.
+- Each reserve adds at most an eighth of the capacity, and the cancels lose their larger share beyond 1.5 windows.
+
+## What failed
+
+Single runs, in the simulator unless stated.
+
+| Attempt | Result |
+|---|---|
+| The level rises whenever more is offered than commits | One stall of 500 ms without spare capacity got 239 requests refused later, because the averages outlast it |
+| It rises only within a target delay of a refusal or a new maximum | On real links it oscillated between 0.1 and 0.8, with 2 MB queued in one uplink |
+| Any late request narrows the shared window | A slow, nearly idle chain was left with the least window |
+| The own rate comes from the commits that the validator has seen | One that missed 40% of the blocks refused 20% of its orders. It now counts what leaves its backlog |
+| That rate also sets the shares and the cancels' reserve | Expired batches count as leaving: with links at a tenth of the load, 55% of the later orders expired |
+| The usual load is assumed again as soon as no request is late | A timely probe reopened the window to three times the links' rate: 21% expired |
+| Saturated checkers cut the throttle's limit at once | Copiers got orders refused with 10 of 12 seeds instead of 7. A longer own window while authors are throttled made that 1 |
+| An author's unlisted bytes get a third of its share | On real links, a p99 of 3.9 and 4.6 s, within the spread without it |
+| An overloaded validator with a request older than the tolerated delay gets the least window | On real links, 4.3, 4.7 and 6.2 s |
+
+## Results
+
+In the simulator, with seed 1 and after the first seconds:
+
+| Limit and load | Before: committed a second; p99, ms | After |
+|---|---|---|
+| Execution, 200% of 40,000/s | 38,626; 403 | 38,508; 400 |
+| Signatures, 1,000% | 2,807; 1,005 | 2,860; 949 |
+| Disks, 300% of 20,000/s | 18,241; 906 | 19,622; 830 |
+| Links, 300% of 28,000/s | 27,396; 792 | 27,395; 766 |
+
+So the steady state of a uniform load without sessions is unchanged. On real processes, on four cores of a busy machine, `known_overload_stalls_sessions` offers 336,000 orders:
+
+| Build | Committed | Skipped or expired | p50 / p99, ms |
+|---|---|---|---|
+| Before, one run | 187,067 | 19,075 | 1,515 / 7,200 |
+| With both windows and the sessions' fixes, three runs | 176,947 to 228,458 | 99 to 148 | 529 to 1,314 / 3,800 to 4,560 |
+
+It requires a p99 below 3 s, and still fails. Validators then commit within 0.7 to 2 s. The rest of the tail follows moments at which all sessions of the busiest validator are declined together, and wait for their accepted requests
+before they resend. A batch that is listed before its predecessor is the likely cause, which was not confirmed.
+
+## What remains
+
+- The first requests of a step wait until the first is late. On a network far below the usual load that is several seconds of work, unless `mempool.usual_load_bytes_per_s` says so.
+- When links suddenly fall to a tenth of the load, the 0.7 s before a probe is late still take 7 s.
+- On saturated links with deep buffers, consensus messages queue behind batches, and rounds take 150 to 300 ms. No window that fills the links gives 1 s there.
+- A step from idle to many times the usual load is refused in part while the commit rate catches up, which quadruples the window with each commit latency.
