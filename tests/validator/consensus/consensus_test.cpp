@@ -360,6 +360,16 @@ TEST_F(ConsensusTest, SendsRefusedBlocksAgainOnlyWhenExecutionResumes) {
   EXPECT_EQ(count_executions(), 2U);
 }
 
+TEST_F(ConsensusTest, CommitThroughSyncDoesNotSendTheRestOfTheBranchAgain) {
+  enter_first_voting_term();
+  const Block block = propose_block(9);
+  certify_block(block);
+  propose_block(10);
+  EXPECT_EQ((driver.take_messages<ExecutionInput, ExecuteBlock>().size()), 2U);
+  driver.deliver_message(BlockCommitted{{.height = block->height, .block_id = block.get_digest()}, block});
+  EXPECT_EQ((driver.take_messages<ExecutionInput, ExecuteBlock>().size()), 0U);
+}
+
 TEST_F(ConsensusTest, ForwardsTheOpeningCertificateToALeaderThatHasNotProposed) {
   enter_first_voting_term();
   take_sent<Certificates>();
