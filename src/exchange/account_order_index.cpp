@@ -105,13 +105,14 @@ void AccountOrderIndex::prefetch_erasures(const PrefetchBatch<Slot>& slots) cons
   if (!sorted_slots.empty()) prefetch_tree_entries(sorted_slots);
 }
 
-void AccountOrderIndex::rebuild_index() {
+void AccountOrderIndex::rebuild_index(const std::function<void()>& prepare_links) {
   const auto enumerate = [&](const auto& add) {
     orders_.visit_records([&](Slot slot, const Order& order) {
       add(get_account_tree(order.account), TreeEntry{order.account.value, order.id.value, slot});
     });
   };
   visit_sorted_entries(enumerate, [&](TreeIndex /*tree*/, std::span<const TreeEntry> entries) {
+    prepare_links();
     for_each_batch(entries, [&](std::span<const TreeEntry> batch) {
       prefetch_writes(links_, batch, &TreeEntry::get_slot);
       for (const TreeEntry entry : batch) insert_order(AccountId{entry.get_group()}, entry.get_slot());

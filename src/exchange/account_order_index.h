@@ -73,7 +73,8 @@ class AccountOrderIndex {
   void prefetch_insertion(AccountId account) const { recent_lists_.prefetch_append(account.value); }
   void prefetch_erasures(const PrefetchBatch<Slot>& slots) const;
 
-  void rebuild_index();
+  // It calls `prepare_links` before it writes a link.
+  void rebuild_index(const std::function<void()>& prepare_links);
 
  private:
   // Marks an OrderLinks::account_position in sorted_lists_.

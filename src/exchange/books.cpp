@@ -1,11 +1,11 @@
 #include "exchange/books.h"
 
+#include <atomic>
 #include <mutex>
 
 namespace furrow::exchange {
 namespace {
 
-constexpr std::size_t kRebuildTaskCount = 3;
 constexpr std::size_t kRebuildPrefetchDistance = 32;
 
 // `entries` are the orders of one side, by price and then by id.
@@ -203,27 +203,37 @@ void Books::load_queues(const std::vector<Level>& levels, std::span<const Slot> 
   }
 }
 
-// Each task sorts, sums and links a share of the sides. Their levels share tables, so one task adds them at a time.
-std::vector<std::function<void()>> Books::list_rebuild_tasks(const HashedPool<Order>& orders) {
-  const auto rebuild_sides = [this, &orders, mutex = std::make_shared<std::mutex>()](std::size_t task_index) {
-    const auto enumerate = [&](const auto& add) {
-      orders.visit_records([&](Slot slot, const Order& order) {
-        const TreeIndex side_index = get_side_index(order.get_market(), order.get_side());
-        if (side_index % kRebuildTaskCount == task_index && order.is_detached == 0)
-          add(side_index, TreeEntry{order.price.value, order.id.value, slot});
+// The first run groups the orders by side. Each run then sorts, sums and links the sides that no other has taken.
+std::function<void()> Books::make_rebuild_task(const HashedPool<Order>& orders, std::function<void()> prepare_links) {
+  struct Rebuild {
+    std::once_flag grouping_flag;
+    std::optional<GroupedEntries> sides;
+    std::atomic<TreeIndex> next_side_index = 0;
+    std::mutex level_mutex;  // The levels of all sides share tables.
+  };
+  return [this, &orders, prepare_links = std::move(prepare_links), rebuild = std::make_shared<Rebuild>()] {
+    std::call_once(rebuild->grouping_flag, [&] {
+      rebuild->sides.emplace([&](const auto& add) {
+        orders.visit_records([&](Slot slot, const Order& order) {
+          if (order.is_detached == 0)
+            add(get_side_index(order.get_market(), order.get_side()),
+                TreeEntry{order.price.value, order.id.value, slot});
+        });
       });
-    };
-    visit_sorted_entries(enumerate, [&](TreeIndex side_index, std::span<const TreeEntry> entries) {
+    });
+    prepare_links();
+    while (true) {
+      const TreeIndex side_index = rebuild->next_side_index++;
+      if (side_index >= rebuild->sides->get_tree_count()) return;
+      const std::span<const TreeEntry> entries = rebuild->sides->sort_entries(side_index);
+      if (entries.empty()) continue;
       const std::vector<Level> levels = compute_levels(orders, entries);
-      std::unique_lock lock{*mutex};
+      std::unique_lock lock{rebuild->level_mutex};
       const std::vector<Slot> level_slots = load_levels(side_index, levels);
       lock.unlock();
       load_queues(levels, level_slots, entries);
-    });
+    }
   };
-  std::vector<std::function<void()>> tasks(kRebuildTaskCount);
-  for (std::size_t index = 0; index < tasks.size(); ++index) tasks[index] = std::bind_front(rebuild_sides, index);
-  return tasks;
 }
 
 }  // namespace furrow::exchange

@@ -108,8 +108,10 @@ class Books {
   void prefetch_removals(const PrefetchBatch<Slot>& orders, const PrefetchBatch<LevelKey>& keys) const;
   void prefetch_links(const PrefetchBatch<Slot>& orders) const { prefetch_writes(links_, orders); }
 
-  // The tasks fill empty books with the orders that are not detached, and can run concurrently. `orders` outlives them.
-  [[nodiscard]] std::vector<std::function<void()>> list_rebuild_tasks(const HashedPool<Order>& orders);
+  // The task fills empty books with the orders that are not detached. Concurrent runs share the work, and each calls
+  // `prepare_links` before it writes a link. `orders` outlives it.
+  [[nodiscard]] std::function<void()> make_rebuild_task(const HashedPool<Order>& orders,
+                                                        std::function<void()> prepare_links);
 
  private:
   using Key = RankSets::Key;

@@ -1,5 +1,7 @@
 #include "exchange/orders.h"
 
+#include <mutex>
+
 #include "common/assert.h"
 #include "exchange/provable_tables.h"
 
@@ -8,6 +10,7 @@ namespace {
 
 // More than the orders that can expire in a block by default.
 constexpr std::uint32_t kFreeSlotHintCount = 1U << 16U;
+constexpr std::size_t kBookHelperCount = 3;
 
 }  // namespace
 
@@ -126,13 +129,20 @@ Amount Orders::sum_margins(std::span<const Slot> slots) const {
   return static_cast<Amount>(margin);
 }
 
+// The longest tasks come first, and the threads that are left at the end help with the books.
 std::vector<std::function<void()>> Orders::list_rebuild_tasks() {
   // Once the layer has written each unit of the links, tasks can write different members of them concurrently.
-  for (Slot slot = 1, last_slot = orders_.get_used_count() + orders_.get_free_count(); slot <= last_slot; ++slot)
-    std::ignore = links_.mutate(slot);
-  std::vector<std::function<void()>> tasks = books_.list_rebuild_tasks(orders_);
-  tasks.emplace_back([this] { account_orders_.rebuild_index(); });
-  tasks.emplace_back([this] {
+  const auto prepare_links = [this, flag = std::make_shared<std::once_flag>()] {
+    std::call_once(*flag, [this] {
+      for (Slot slot = 1, last_slot = orders_.get_used_count() + orders_.get_free_count(); slot <= last_slot; ++slot)
+        std::ignore = links_.mutate(slot);
+    });
+  };
+  const std::function<void()> rebuild_books = books_.make_rebuild_task(orders_, prepare_links);
+  std::vector<std::function<void()>> tasks{[this, prepare_links] { account_orders_.rebuild_index(prepare_links); },
+                                           rebuild_books};
+  tasks.emplace_back([this, prepare_links] {
+    prepare_links();
     visit_orders([&](Slot slot, const Order& order) {
       if (order.is_detached != 0) detached_orders_.insert_order(order, slot);
     });
@@ -146,6 +156,7 @@ std::vector<std::function<void()>> Orders::list_rebuild_tasks() {
   });
   tasks.emplace_back([this] { expiry_queue_.rebuild_index(); });
   tasks.emplace_back([this] { closing_order_index_.load_closing_orders(orders_); });
+  tasks.insert(tasks.end(), kBookHelperCount, rebuild_books);
   return tasks;
 }
 

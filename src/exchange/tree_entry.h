@@ -34,32 +34,47 @@ class TreeEntry {
   Bits bits_;
 };
 
-// Calls visit(tree, sorted entries) for each tree that has entries. enumerate(add) calls add(tree, entry) for each
-// entry, and runs twice.
+// A temporary array of entries, grouped by tree.
+class GroupedEntries {
+ public:
+  // enumerate(add) calls add(tree, entry) for each entry, and runs twice.
+  template <typename Enumerator>
+  explicit GroupedEntries(const Enumerator& enumerate) {
+    std::size_t entry_count = 0;
+    enumerate([&](TreeIndex tree, TreeEntry /*entry*/) {
+      if (tree >= end_offsets_.size()) end_offsets_.resize(tree + 1);
+      ++end_offsets_[tree];
+      ++entry_count;
+    });
+    if (entry_count == 0) return;
+    std::exclusive_scan(end_offsets_.begin(), end_offsets_.end(), end_offsets_.begin(), std::size_t{0});
+    memory_.emplace(entry_count * sizeof(TreeEntry)).enable_huge_pages(state::VirtualMemory::kHugePageSize);
+    auto* const entries = memory_->get_array<TreeEntry>();
+    enumerate([&](TreeIndex tree, TreeEntry entry) { entries[end_offsets_[tree]++] = entry; });
+  }
+
+  [[nodiscard]] std::size_t get_tree_count() const { return end_offsets_.size(); }
+  // Threads may sort different trees concurrently.
+  [[nodiscard]] std::span<TreeEntry> sort_entries(TreeIndex tree) {
+    auto* const entries = memory_->get_array<TreeEntry>();
+    TreeEntry* const begin = entries + (tree == 0 ? 0 : end_offsets_[tree - 1]);
+    TreeEntry* const end = entries + end_offsets_[tree];
+    boost::sort::pdqsort_branchless(begin, end);
+    return {begin, end};
+  }
+
+ private:
+  std::vector<std::size_t> end_offsets_;
+  // Unlike heap memory, this has huge pages and returns to the operating system afterwards.
+  std::optional<state::VirtualMemory> memory_;
+};
+
+// Calls visit(tree, sorted entries) for each tree that has entries. `enumerate` is that of GroupedEntries.
 template <typename Enumerator, typename Visitor>
 void visit_sorted_entries(const Enumerator& enumerate, const Visitor& visit) {
-  std::vector<std::size_t> offsets;
-  std::size_t entry_count = 0;
-  enumerate([&](TreeIndex tree, TreeEntry /*entry*/) {
-    if (tree >= offsets.size()) offsets.resize(tree + 1);
-    ++offsets[tree];
-    ++entry_count;
-  });
-  if (entry_count == 0) return;
-  std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), std::size_t{0});
-
-  // Unlike heap memory, this has huge pages and returns to the operating system afterwards.
-  const state::VirtualMemory memory{entry_count * sizeof(TreeEntry)};
-  memory.enable_huge_pages(state::VirtualMemory::kHugePageSize);
-  auto* const entries = memory.get_array<TreeEntry>();
-  enumerate([&](TreeIndex tree, TreeEntry entry) { entries[offsets[tree]++] = entry; });
-
-  TreeEntry* begin = entries;
-  for (TreeIndex tree = 0; tree < offsets.size(); ++tree) {
-    TreeEntry* const end = entries + offsets[tree];
-    boost::sort::pdqsort_branchless(begin, end);
-    if (begin != end) visit(tree, std::span{begin, end});
-    begin = end;
+  GroupedEntries groups{enumerate};
+  for (TreeIndex tree = 0; tree < groups.get_tree_count(); ++tree) {
+    if (const std::span<TreeEntry> entries = groups.sort_entries(tree); !entries.empty()) visit(tree, entries);
   }
 }
 
