@@ -61,6 +61,30 @@ A disk that was 45 s old first took 16.4 s, because its gap was below `snapshot_
 Replay takes 0.2 s per second of blocks, and a download only 1 to 2 s more than reading one's own snapshot. The limit is now 64 MiB instead of 128. A
 still lower one would send a whole snapshot over a slow link in place of far fewer blocks.
 
+### On three cores
+
+One validator with 20 million orders restarted alone on three cores of a busy machine, until it had replayed 80,000 orders. Three alternating runs each:
+
+| Build | Chunks, s | Restored, s | Replayed, s | User CPU, s |
+|---|---|---|---|---|
+| Before | 1.3, 1.7, 1.4 | 3.9, 4.7, 4.6 | 4.2, 5.2, 5.1 | 7.5, 9.0, 8.8 |
+| The first three changes below | 1.1, 1.1, 1.1 | 3.5, 3.3, 3.6 | 3.9, 3.7, 4.0 | 8.0, 7.4, 7.4 |
+| All | 1.1, 1.1, 1.1 | 2.6, 2.7, 2.7 | 3.1, 3.1, 3.1 | 6.7, 6.8, 6.4 |
+
+| Attempt | Result |
+|---|---|
+| The digests that verify a chunk become the state tree | Kept. Each page was hashed twice, for 0.7 s. The restore's last comparison of the state hash no longer reads the pages. |
+| One AVX-512 instruction unpacks a cache line | Kept: 0.12 s instead of 0.53. |
+| A thread for each core, and chunks sent in groups | Kept. The reader and the executor had taken turns with whole windows, on one core. |
+| The orders are grouped by side once, not by each of three tasks. The longest task starts first, and the links' 640 MB are allocated beside it instead of before all. | Kept. The peak is 0.35 GiB higher until the last task ends. |
+| One sort by order id, and then plain appends to the books and the accounts' lists | Reverted. The guess was that two sorts cost more than the appends' cache misses. The books then took 2.0 s on one thread, after 0.6 s for the sort, and the restore 5.1 and 5.5 s against 5.8. |
+
+The first vote cannot come earlier in a useful way: an order commits only with its block's header, and its execution needs every index.
+The limit for these 7.7 s of processor time on three cores is 2.6 s. The state's 3.4 GiB must also be cleared by the kernel. That takes 0.9 s if the virtual machine's
+host has the pages mapped, and took 5.5 and 8.9 s here when it had not, which no change to the restore removes.
+
+A start of 100 validators without a state costs each 0.3 s of processor time, 70% of it in the links' handshakes.
+
 ## The upgrade from 0.2.0
 
 Deltas cannot help, because the old release wrote the snapshot. One local run took 14.9 s: 2.3 s to scan segments of up to 256 MiB, 5.4 s to restore and

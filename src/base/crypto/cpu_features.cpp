@@ -15,4 +15,9 @@ bool has_avx512_ifma() {
          CPU_FEATURE_ACTIVE(AVX512_IFMA);
 }
 
+bool has_avx512_vbmi2() {
+  return CPU_FEATURE_ACTIVE(AVX512F) && CPU_FEATURE_ACTIVE(AVX512BW) && CPU_FEATURE_ACTIVE(AVX512_VBMI2) &&
+         CPU_FEATURE_ACTIVE(POPCNT);
+}
+
 }  // namespace furrow::crypto

@@ -8,5 +8,7 @@ namespace furrow::crypto {
 [[nodiscard]] bool has_sha_extensions();
 // Includes AVX-512 BW and DQ.
 [[nodiscard]] bool has_avx512_ifma();
+// Includes AVX-512 BW and POPCNT.
+[[nodiscard]] bool has_avx512_vbmi2();
 
 }  // namespace furrow::crypto

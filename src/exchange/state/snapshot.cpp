@@ -1,13 +1,13 @@
 #include "state/snapshot.h"
 
-#include <emmintrin.h>
+#include <immintrin.h>
 
 #include <array>
 #include <bit>
 
 #include "common/assert.h"
 #include "common/codec.h"
-#include "state/tree_digest.h"
+#include "crypto/cpu_features.h"
 
 namespace furrow::state {
 namespace {
@@ -40,17 +40,30 @@ void write_packed_page(Writer& writer, const std::byte* page, const std::byte* b
   writer.write_bytes({packed.data(), size});
 }
 
+// Both overwrite the bytes of `line` that `mask` selects with the reader's next bytes.
+void read_packed_line(Reader& reader, std::uint64_t mask, std::uint8_t* line) {
+  for (const std::uint8_t byte : reader.read_bytes(static_cast<unsigned>(std::popcount(mask)))) {
+    line[std::countr_zero(mask)] = byte;
+    mask &= mask - 1;
+  }
+}
+
+[[gnu::target("avx512bw,avx512vbmi2,popcnt")]] void expand_packed_line(Reader& reader, std::uint64_t mask,
+                                                                       std::uint8_t* line) {
+  const ByteView bytes = reader.read_bytes(static_cast<unsigned>(__builtin_popcountll(mask)));
+  if (bytes.empty()) return;
+  _mm512_storeu_si512(line, _mm512_mask_expandloadu_epi8(_mm512_loadu_si512(line), mask, bytes.data()));
+}
+
 void read_packed_page(Reader& reader, std::uint8_t* page) {
+  static const auto read_line = crypto::has_avx512_vbmi2() ? expand_packed_line : read_packed_line;
   const ByteView masks = reader.read_bytes(kGroupsPerPage);
   if (reader.has_failed()) return;
   std::array<std::uint64_t, kGroupsPerPage / sizeof(std::uint64_t)> mask_words{};
   std::memcpy(mask_words.data(), masks.data(), kGroupsPerPage);
-  for (std::uint64_t mask : mask_words) {
-    for (const std::uint8_t byte : reader.read_bytes(static_cast<unsigned>(std::popcount(mask)))) {
-      page[std::countr_zero(mask)] = byte;
-      mask &= mask - 1;
-    }
-    page += sizeof(mask) * kGroupSize;
+  for (const std::uint64_t mask : mask_words) {
+    read_line(reader, mask, page);
+    page += kCacheLineSize;
   }
 }
 
@@ -62,12 +75,6 @@ Result<Bytes> unpack_chunk(std::uint32_t position, ByteView encoded_chunk) {
   }
   if (reader.has_failed()) return make_error("snapshot chunk at position={} is malformed", position);
   return pages;
-}
-
-Result<Bytes> unpack_verified_chunk(const ChunkDescriptor& descriptor, ByteView encoded_chunk) {
-  Result<Bytes> pages = unpack_chunk(descriptor.position, encoded_chunk);
-  if (!pages || compute_subtree_digest(*pages) == descriptor.digest) return pages;
-  return make_error("snapshot chunk at position={} does not match digest={}", descriptor.position, descriptor.digest);
 }
 
 }  // namespace
@@ -119,15 +126,20 @@ Bytes read_chunk(const PagePin& hashed_pin, std::uint32_t position, const PagePi
 }
 
 Result<void> restore_chunk(Store& store, const ChunkDescriptor& descriptor, ByteView encoded_chunk) {
-  const Result<Bytes> pages = unpack_verified_chunk(descriptor, encoded_chunk);
-  FURROW_RETURN_IF_ERROR(pages);
-  store.write_chunk(descriptor.position, ChunkPages{std::as_bytes(std::span{*pages})});
+  const Result<VerifiedChunk> chunk = verify_chunk(descriptor, encoded_chunk);
+  FURROW_RETURN_IF_ERROR(chunk);
+  store.write_chunk(descriptor.position, chunk->get_pages());
   return {};
 }
 
-Result<void> verify_chunk(const ChunkDescriptor& descriptor, ByteView encoded_chunk) {
-  FURROW_RETURN_IF_ERROR(unpack_verified_chunk(descriptor, encoded_chunk));
-  return {};
+Result<VerifiedChunk> verify_chunk(const ChunkDescriptor& descriptor, ByteView encoded_chunk) {
+  Result<Bytes> pages = unpack_chunk(descriptor.position, encoded_chunk);
+  FURROW_RETURN_IF_ERROR(pages);
+  SubtreeDigests digests = compute_subtree_digests(*pages);
+  if (digests.back().front() != descriptor.digest) {
+    return make_error("snapshot chunk at position={} does not match digest={}", descriptor.position, descriptor.digest);
+  }
+  return VerifiedChunk{*std::move(pages), std::move(digests)};
 }
 
 void write_verified_chunk(Store& store, std::uint32_t position, ByteView encoded_chunk) {

@@ -6,6 +6,7 @@
 #include "common/record.h"
 #include "common/result.h"
 #include "state/store.h"
+#include "state/tree_digest.h"
 
 // A snapshot is a manifest and one chunk for each of its entries. docs/execution.md specifies the format.
 namespace furrow::state {
@@ -36,8 +37,15 @@ struct SnapshotManifest {
 // still be zero. After an error the store is unchanged.
 [[nodiscard]] Result<void> restore_chunk(Store& store, const ChunkDescriptor& descriptor, ByteView encoded_chunk);
 
+struct VerifiedChunk {
+  Bytes pages;
+  SubtreeDigests digests;
+
+  [[nodiscard]] ChunkPages get_pages() const { return ChunkPages{std::as_bytes(std::span{pages})}; }
+};
+
 // The two halves of restore_chunk().
-[[nodiscard]] Result<void> verify_chunk(const ChunkDescriptor& descriptor, ByteView encoded_chunk);
+[[nodiscard]] Result<VerifiedChunk> verify_chunk(const ChunkDescriptor& descriptor, ByteView encoded_chunk);
 void write_verified_chunk(Store& store, std::uint32_t position, ByteView encoded_chunk);
 
 // Undoes restore_chunk().

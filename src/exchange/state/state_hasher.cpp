@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/sort/spreadsort/integer_sort.hpp>
 
+#include "common/assert.h"
+
 namespace furrow::state {
 namespace {
 
@@ -87,10 +89,49 @@ Hash StateHasher::apply_delta(const LayerDelta& delta, TaskRunner& runner) {
   return hash_pages(delta, pages, runner);
 }
 
-Hash StateHasher::hash_pages(const LayerDelta& delta, std::span<const PageIndex> changed_pages, TaskRunner& runner) {
+void StateHasher::open_version() {
   versions_.collect_garbage();
   nodes_->invalidate_traversals();
   nodes_->open_layer(++version_count_);
+}
+
+void StateHasher::start_loading() {
+  FURROW_ASSERT(version_count_ == 0, "{} versions precede the restore", version_count_);
+  open_version();
+  loaded_flags_.resize(kHashedPageCount / kPagesPerChunk);
+}
+
+void StateHasher::load_chunk(std::uint32_t position, const SubtreeDigests& digests) {
+  loaded_flags_.at(position) = 1;
+  for (unsigned level = 1; level <= kChunkLevel; ++level) {
+    const std::vector<Hash>& children = digests.at(level - 1);
+    const auto node_count = static_cast<std::uint32_t>(children.size() / kTreeArity);
+    for (std::uint32_t offset = 0; offset < node_count; ++offset) {
+      const Hash* const node = &children[std::size_t{offset} * kTreeArity];
+      const PageIndex page = get_first_node_page(level) + (position * node_count) + offset;
+      if (PageMap::Entry* const entry = nodes_->get_entries() + page; (*entry & PageMap::kWritableFlag) == 0) {
+        if (is_zero_node(node)) continue;
+        std::ignore = nodes_->copy_page(entry);
+      }
+      std::memcpy(nodes_->get_newest_page(page), node, kPageSize);
+    }
+  }
+}
+
+void StateHasher::clear_chunk(std::uint32_t position) {
+  load_chunk(position, compute_subtree_digests(Bytes(kPagesPerChunk * kPageSize)));
+}
+
+Hash StateHasher::hash_pages(const LayerDelta& delta, std::span<const PageIndex> changed_pages, TaskRunner& runner) {
+  const std::vector<std::uint8_t> loaded_flags = std::exchange(loaded_flags_, {});
+  std::vector<PageIndex> unloaded_pages;
+  if (loaded_flags.empty()) {
+    open_version();
+  } else {
+    std::ranges::copy_if(changed_pages, std::back_inserter(unloaded_pages),
+                         [&](PageIndex page) { return loaded_flags[page / kPagesPerChunk] == 0; });
+    changed_pages = unloaded_pages;
+  }
 
   // Each task hashes a set of whole chunks.
   std::vector<NodeIndexes> partitions(
@@ -102,6 +143,9 @@ Hash StateHasher::hash_pages(const LayerDelta& delta, std::span<const PageIndex>
     partitions[index] = hash_below_chunks(delta, pages);
   });
   NodeIndexes indexes;
+  for (std::uint32_t position = 0; position < loaded_flags.size(); ++position) {
+    if (loaded_flags[position] != 0) indexes.push_back(position);
+  }
   for (const NodeIndexes& chunks : partitions) std::ranges::copy(chunks, std::back_inserter(indexes));
   for (unsigned level = kChunkLevel; level < kInnerLevelCount; ++level) indexes = hash_inner_level(level, indexes);
 

@@ -22,6 +22,11 @@ class StateHasher {
   }
   // Replaces apply_delta(), and leaves the pages to its next call, which hashes each of them once.
   void defer_delta(const LayerDelta& delta);
+  // A restore has hashed each chunk to verify it, so the first delta's pages in a loaded chunk are not hashed again.
+  // start_loading() precedes the other two. Tasks of one runner may load different chunks concurrently.
+  void start_loading();
+  void load_chunk(std::uint32_t position, const SubtreeDigests& digests);
+  void clear_chunk(std::uint32_t position);
   // The tree that apply_delta() last hashed.
   [[nodiscard]] StateTree get_tree() const { return StateTree{versions_.get_committed_pin()}; }
   [[nodiscard]] SnapshotManifest get_manifest() const { return get_tree().read_manifest(); }
@@ -29,6 +34,7 @@ class StateHasher {
  private:
   using NodeIndexes = std::vector<std::uint32_t>;
 
+  void open_version();
   // Each stores the digests of its nodes in their parents, and returns the parents that it was the first to change.
   template <typename ReadNode>
   [[nodiscard]] NodeIndexes hash_level(unsigned level, std::span<const std::uint32_t> indexes,
@@ -41,6 +47,7 @@ class StateHasher {
   LayerChain versions_{nodes_};
   LayerNumber version_count_ = 0;
   std::vector<PageIndex> deferred_pages_;
+  std::vector<std::uint8_t> loaded_flags_;  // By chunk position. Empty except from start_loading() to the first delta.
 };
 
 }  // namespace furrow::state

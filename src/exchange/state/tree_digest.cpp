@@ -22,8 +22,8 @@ void compute_node_digests(std::span<const ByteView> nodes, std::span<Hash> diges
   }
 }
 
-Hash compute_subtree_digest(ByteView nodes) {
-  std::vector<Hash> level;
+SubtreeDigests compute_subtree_digests(ByteView nodes) {
+  SubtreeDigests levels;
   do {
     std::vector<ByteView> nonzero_nodes;
     for (std::size_t offset = 0; offset < nodes.size(); offset += kPageSize) {
@@ -36,10 +36,12 @@ Hash compute_subtree_digest(ByteView nodes) {
     for (std::size_t index = 0; index < digests.size(); ++index) {
       next_level[static_cast<std::size_t>(nonzero_nodes[index].data() - nodes.data()) / kPageSize] = digests[index];
     }
-    level = std::move(next_level);
+    const std::vector<Hash>& level = levels.emplace_back(std::move(next_level));
     nodes = {reinterpret_cast<const std::uint8_t*>(level.data()), level.size() * Hash::size()};
-  } while (level.size() > 1);
-  return level.front();
+  } while (levels.back().size() > 1);
+  return levels;
 }
+
+Hash compute_subtree_digest(ByteView nodes) { return compute_subtree_digests(nodes).back().front(); }
 
 }  // namespace furrow::state

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <span>
+#include <vector>
 
 #include "common/bytes.h"
 #include "state/page.h"
@@ -28,6 +29,10 @@ using InnerNode = std::array<Hash, kTreeArity>;
 // Sets digests[i] to zero if nodes[i] is all zero, and to its SHA-256 digest otherwise. An untouched subtree therefore
 // has the digest zero, and costs neither time nor memory.
 void compute_node_digests(std::span<const ByteView> nodes, std::span<Hash> digests);
+
+// By level: the digests of a subtree's lowest nodes, of their parents, and so on up to that of its root.
+using SubtreeDigests = std::vector<std::vector<Hash>>;
+[[nodiscard]] SubtreeDigests compute_subtree_digests(ByteView nodes);
 
 // Returns the digest of the complete subtree over `nodes`, whose count is a power of kTreeArity.
 [[nodiscard]] Hash compute_subtree_digest(ByteView nodes);

@@ -31,8 +31,9 @@ std::vector<std::uint32_t> SnapshotRestorer::reuse_chunks(SnapshotRestorer previ
     if (found != manifest_.chunks.end() && *found == chunk) {
       indexes.push_back(static_cast<std::uint32_t>(found - manifest_.chunks.begin()));
       chunks_[indexes.back()] = std::move(previous_chunk);
-    } else if (previous_chunk.deferred_bytes.empty()) {
-      state::clear_chunk(store_->store, chunk.position);
+    } else {
+      store_->hasher->clear_chunk(chunk.position);
+      if (previous_chunk.deferred_bytes.empty()) state::clear_chunk(store_->store, chunk.position);
     }
   }
   return indexes;
@@ -42,11 +43,14 @@ Result<void> SnapshotRestorer::restore_chunk(std::uint32_t index, ByteView encod
   if (index >= chunks_.size()) return make_error("index={} exceeds chunk_count={}", index, chunks_.size());
   Chunk& chunk = chunks_[index];
   if (chunk.is_verified) return {};
+  const state::ChunkDescriptor& descriptor = manifest_.chunks[index];
+  const Result<state::VerifiedChunk> verified = state::verify_chunk(descriptor, encoded_chunk);
+  FURROW_RETURN_IF_ERROR(verified);
+  store_->hasher->load_chunk(descriptor.position, verified->digests);
   if (defers_writes_) {
-    FURROW_RETURN_IF_ERROR(state::verify_chunk(manifest_.chunks[index], encoded_chunk));
     chunk.deferred_bytes.assign(encoded_chunk.begin(), encoded_chunk.end());
   } else {
-    FURROW_RETURN_IF_ERROR(state::restore_chunk(store_->store, manifest_.chunks[index], encoded_chunk));
+    store_->store.write_chunk(descriptor.position, verified->get_pages());
   }
   chunk.is_verified = true;
   return {};

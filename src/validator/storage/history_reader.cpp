@@ -13,6 +13,7 @@ namespace {
 constexpr std::uint64_t kScrubStepBytes = 8 * kKibibyte;
 // A late wake-up does not lower the rate, up to this much.
 constexpr Duration kScrubBurst = std::chrono::milliseconds{100};
+constexpr std::size_t kChunksPerReadThread = 3;
 // About the least that a block takes on disk without its batches and results.
 constexpr std::uint64_t kBlockRecordBytes = 256;
 
@@ -100,16 +101,24 @@ class HistoryReader final : public Component<HistoryReaderInput> {
     outbox_.send<ExecutionInput>(std::move(answer));
   }
 
+  // Execution restores one group while the next is read.
   void read_snapshot_chunks() {
-    options_.snapshot_runner->run_tasks(snapshot_ ? unread_chunks_.size() : 0, [this](std::size_t task_index) {
-      StoredSnapshotChunkRead& answer = unread_chunks_[task_index];
+    const std::size_t group_size = kChunksPerReadThread * options_.snapshot_runner->get_thread_count();
+    std::vector<StoredSnapshotChunkRead> answers = std::exchange(unread_chunks_, {});
+    for (std::size_t offset = 0; offset < answers.size(); offset += group_size)
+      read_chunk_group(std::span{answers}.subspan(offset, std::min(group_size, answers.size() - offset)));
+  }
+
+  void read_chunk_group(std::span<StoredSnapshotChunkRead> answers) {
+    options_.snapshot_runner->run_tasks(snapshot_ ? answers.size() : 0, [&](std::size_t task_index) {
+      StoredSnapshotChunkRead& answer = answers[task_index];
       auto chunk = snapshot_->read_chunk(answer.index);
       if (!chunk)
         return log_message(LogLevel::warning, "snapshot chunk {} is unreadable: {}", answer.index,
                            chunk.error().message);
       answer.chunk = std::move(*chunk);
     });
-    for (StoredSnapshotChunkRead& answer : std::exchange(unread_chunks_, {})) {
+    for (StoredSnapshotChunkRead& answer : answers) {
       if (snapshot_ && (!answer.chunk || answer.index + 1 == snapshot_->get_header().chunk_count)) snapshot_.reset();
       outbox_.send<SyncInput>(std::move(answer));
     }

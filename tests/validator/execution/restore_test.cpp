@@ -69,6 +69,35 @@ TEST_F(RestoreTest, ReusesOnlyTheEqualChunksOfAnUnfinishedSnapshot) {
   EXPECT_EQ(peer_.get_state()->get_header(), snapshot_header_);
 }
 
+TEST_F(RestoreTest, LargeStateIsReleasedOnlyOnceEveryChunkIsVerified) {
+  Harness peer = make_peer({.min_released_state_bytes = 0});
+  const auto send_chunks = [&](const Snapshot& snapshot, const ExecutionHeader& header, std::uint32_t first_index) {
+    for (std::uint32_t index = first_index; index < snapshot.get_chunk_count(); ++index)
+      peer.process_message(RestoreSnapshotChunk{header.height, index, snapshot.read_chunk(index)});
+  };
+  const CommittedBlock first_block = get_history().blocks.front();
+  peer.execute_block(first_block.full_block);
+  peer.commit_block(first_block.header);
+  commit_child(factory_.generate_flow_block(tip_, 5'000));
+  const SharedState other_state = validator_.get_state();
+  const auto other_snapshot = other_state->create_snapshot();
+  peer.process_message(
+      BeginSnapshotRestore{make_certificate(other_state->get_header()), other_snapshot->read_manifest()});
+  send_chunks(*other_snapshot, other_state->get_header(), 1);
+  peer.process_message(BeginSnapshotRestore{make_certificate(snapshot_header_), snapshot_->read_manifest()});
+  send_chunks(*snapshot_, snapshot_header_, 1);
+  EXPECT_TRUE((peer.list_messages<GatewayInput, StateReleased>().empty()));
+
+  send_chunks(*snapshot_, snapshot_header_, 0);
+  EXPECT_EQ((peer.list_messages<GatewayInput, StateReleased>().size()), 1);
+  const auto restored_snapshot = peer.get_state()->create_snapshot();
+  ASSERT_EQ(restored_snapshot->read_manifest(), snapshot_->read_manifest());
+  for (std::uint32_t index = 0; index < snapshot_->get_chunk_count(); ++index)
+    EXPECT_EQ(restored_snapshot->read_chunk(index), snapshot_->read_chunk(index)) << index;
+  const CommittedBlock block = get_history(snapshot_header_.height).blocks.front();
+  EXPECT_EQ(peer.execute_block(block.full_block), block.header);
+}
+
 TEST_F(RestoreTest, RejectsBadPiecesAndStillFinishes) {
   commit_flow(1);
   EXPECT_EQ(begin_restore(validator_.get_state()->create_snapshot()->read_manifest()), std::nullopt);
