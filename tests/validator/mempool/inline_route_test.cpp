@@ -405,6 +405,18 @@ TEST_F(InlineRouteTest, OneOverdueRequestEndsTheRouteOnlyUntilItsBatchIsListed) 
   EXPECT_EQ(last_message.previous_digest, next_batch.get_digest());
 }
 
+TEST_F(InlineRouteTest, SendsNoFurtherRequestsToALeaderWhoseProposalIsLate) {
+  schedule_proposal(1, 1);
+  std::size_t sent_count = 0;
+  for (std::uint64_t number = 1; number <= 15; ++number) {
+    submit_number(number);
+    sent_count += collect_sent_numbers(1).size();
+  }
+  EXPECT_LE(sent_count, 7U);
+  schedule_proposal(1, 2);
+  EXPECT_EQ(sent_count + collect_sent_numbers(1).size(), 15U);
+}
+
 TEST_F(InlineRouteTest, RepeatedOverdueRequestsEndTheRouteForASecond) {
   const Metric& is_inline = driver.metrics.get_gauge("mempool_inline_route", "");
   schedule_proposal(1, 1);

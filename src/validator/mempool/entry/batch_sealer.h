@@ -10,12 +10,15 @@ namespace furrow::mempool {
 // sealed.
 class BatchSealer {
  public:
+  // Requests may be overdue because the uplink has slowed, and the first can then commit while the others travel.
+  static constexpr std::size_t kMaxOverdueBatchBytes = 2 * kMaxRequestBytes;
+
   BatchSealer(const NetworkView& view, OpenRequests& requests) : view_{view}, requests_{requests} {}
 
   [[nodiscard]] bool is_due(bool is_inline, NextDeadline& deadline) const;
-  // Takes every open request. Those that are listed inline are repeated, so that their order survives the loss of that
-  // block.
-  [[nodiscard]] Batch seal_batch(MonotonicTime now);
+  // Takes the oldest open requests up to `max_bytes`, and at least one. Those that are listed inline are repeated, so
+  // that their order survives the loss of that block.
+  [[nodiscard]] Batch seal_batch(std::size_t max_bytes, MonotonicTime now);
 
  private:
   [[nodiscard]] bool exceeds_inline_limit() const;

@@ -66,12 +66,12 @@ void EntryValidator::seal_due_batch(NextDeadline& deadline) {
     window_.record_overdue_request(now);
     route_.record_overdue_request(now);
   }
-  seal_batch(now);
+  seal_batch(now, route_.is_inline() ? BatchSealer::kMaxOverdueBatchBytes : kMaxBatchBytes);
 }
 
-void EntryValidator::seal_batch(MonotonicTime now) {
+void EntryValidator::seal_batch(MonotonicTime now, std::size_t max_bytes) {
   inline_sender_.restart_stream();
-  on_sealed_batch_(sealer_.seal_batch(now), now);
+  while (!requests_.get_entries().empty()) on_sealed_batch_(sealer_.seal_batch(max_bytes, now), now);
 }
 
 void EntryValidator::report_changes(UnixTimeMs unix_ms, NextDeadline& deadline) {

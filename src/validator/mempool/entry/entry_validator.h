@@ -43,7 +43,8 @@ class EntryValidator {
  private:
   void answer_submission(SubmitRequests& submission, MonotonicTime now);
   void add_request(EncodedRequest request, MonotonicTime now);
-  void seal_batch(MonotonicTime now);
+  // Seals all open requests, in several batches if they exceed `max_bytes`.
+  void seal_batch(MonotonicTime now, std::size_t max_bytes = kMaxBatchBytes);
 
   const NetworkView& view_;
   RouteChooser& route_;

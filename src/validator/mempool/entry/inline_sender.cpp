@@ -35,6 +35,13 @@ Hash InlineSender::find_previous_digest() const {
   return view_.pool.get_newest_digest(view_.context.self);
 }
 
+// Further requests would probably be broadcast too, and on a slow link the votes would queue behind them.
+bool InlineSender::is_stalled() const {
+  const MonotonicTime wait_start_time =
+      std::max(view_.rounds.get_height_start_time(), requests_.find_oldest_unlisted()->accept_time);
+  return send_time_ > wait_start_time + view_.rounds.get_listing_timeout();
+}
+
 std::optional<std::pair<PeerIndex, InlineRequests>> InlineSender::take_due_message(bool is_major_sender,
                                                                                    NextDeadline& deadline) {
   const std::optional<ProposalScheduled>& schedule = view_.rounds.get_schedule();
@@ -43,6 +50,7 @@ std::optional<std::pair<PeerIndex, InlineRequests>> InlineSender::take_due_messa
   const bool is_first = stream_ != stream;
   const auto needs_sending = [&](const Entry& entry) { return !entry.is_listed && (is_first || !entry.is_sent); };
   if (std::ranges::none_of(requests_.get_entries(), needs_sending)) return std::nullopt;
+  if (!is_first && is_stalled()) return std::nullopt;
   if (stream.leader != view_.context.self &&
       !(view_.links.is_up(stream.leader) &&
         deadline.poll_timer(view_.rounds.get_next_send_time(send_time_, is_major_sender)))) {

@@ -31,6 +31,8 @@ class InlineSender {
   };
 
   [[nodiscard]] Hash find_previous_digest() const;
+  // Whether the last message was sent when the next proposal was already late. It requires an unlisted request.
+  [[nodiscard]] bool is_stalled() const;
 
   const NetworkView& view_;
   InlineIndex& index_;

@@ -40,7 +40,11 @@ class OpenRequests {
     });
   }
 
-  void clear_entries() {
+  void remove_first_entries(std::size_t count) {
+    if (count < entries_.size()) {
+      const Entry* const end = &entries_[count];
+      return remove_entries([&](const Entry& entry) { return &entry < end; });
+    }
     size_bytes_ = 0;
     action_count_ = 0;
     entries_.clear();

@@ -19,6 +19,12 @@ class UplinkMonitor {
 
   // From a late probe until one that is answered in time.
   [[nodiscard]] bool is_saturated() const { return is_saturated_; }
+  [[nodiscard]] bool has_open_probe() const { return reply_deadline_.has_value(); }
+  // Whether the open probe has taken longer than the distance explains.
+  [[nodiscard]] bool is_probe_delayed(MonotonicTime now) const {
+    return reply_deadline_ && now > probe_time_ + view_.rounds.get_listing_timeout();
+  }
+  [[nodiscard]] bool has_queue(MonotonicTime now) const { return is_saturated_ || is_probe_delayed(now); }
 
   void record_reply(PeerIndex peer, UplinkProbeReply reply, MonotonicTime now) {
     if (!reply_deadline_ || reply.probe_number != probe_number_) return;
@@ -50,6 +56,7 @@ class UplinkMonitor {
     reply_deadline_ =
         deadline.get_now() + kMaxQueueDelay + kSlowStartRoundCount * view_.rounds.get_unloaded_round_time();
     deadline.schedule_wakeup(*reply_deadline_);
+    probe_time_ = deadline.get_now();
     ++probe_number_;
     send_probe();
   }
@@ -68,6 +75,7 @@ class UplinkMonitor {
   const NetworkView& view_;
   std::uint64_t probe_number_ = 0;
   std::optional<MonotonicTime> reply_deadline_;  // Set while the probe has at most f replies.
+  MonotonicTime probe_time_;
   std::set<PeerIndex> replying_peers_;
   MonotonicTime next_probe_time_;
   bool is_saturated_ = false;

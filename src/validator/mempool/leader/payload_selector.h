@@ -21,9 +21,11 @@ class PayloadSelector {
   void record_hint(PeerIndex peer, AvailabilityHint hint);
 
   // `listed_digests` are the batches of the uncommitted ancestors, and those that the block lists anyway. A batch that
-  // no quorum holds reserves its author's allowance. With `shared_optimistic_bytes` of 0, every batch needs hints.
+  // no quorum holds reserves its author's allowance. With `shared_optimistic_bytes` of 0, every batch needs hints:
+  // those of a quorum, or of `min_overdue_holder_count` once it is overdue.
   [[nodiscard]] std::vector<BatchReference> select_batches(DigestSet listed_digests, const BlockSpace& limit,
-                                                           std::size_t shared_optimistic_bytes, Instant now) const;
+                                                           std::size_t shared_optimistic_bytes,
+                                                           std::size_t min_overdue_holder_count, Instant now) const;
   // Among the first unlisted batches of the authors.
   [[nodiscard]] std::size_t get_largest_first_batch_bytes(const DigestSet& listed_digests, UnixTimeMs unix_ms) const;
   // Returns all of `batches`, with the authors in a random order and each batch after its predecessor.
@@ -36,6 +38,7 @@ class PayloadSelector {
   struct Selection {
     HolderCounts holder_counts;
     DigestSet listed_digests;
+    std::size_t min_overdue_holder_count = 0;
     std::size_t free_optimistic_bytes = 0;  // Shared by all authors.
     bool allows_optimistic_batches = free_optimistic_bytes > 0;
     std::size_t throttled_bytes = 0;

@@ -35,7 +35,8 @@ bool BatchServer::borrow_tokens(TokenBucket& bucket, std::size_t count, Monotoni
   return true;
 }
 
-void BatchServer::answer_request(PeerIndex peer, const BatchRequest& request, MonotonicTime now) {
+void BatchServer::answer_request(PeerIndex peer, const BatchRequest& request, bool is_uplink_saturated,
+                                 MonotonicTime now) {
   if (!borrow_tokens(limits_[peer].lookups, request.digests.size(), now)) return;
   ResponseWindow& window = windows_[peer];
   window.remove_first_responses(request.received_response_count);
@@ -51,6 +52,8 @@ void BatchServer::answer_request(PeerIndex peer, const BatchRequest& request, Mo
   for (const Hash& digest : request.digests) {
     const Batch* const batch = view_.pool.find_batch(digest);
     if (batch == nullptr) continue;
+    // The author's copy is probably queued as well, and no vote waits for this one.
+    if (is_uplink_saturated && !view_.pool.is_in_pinned_block(digest) && !view_.pool.is_committed(digest)) continue;
     if (window.contains_batch(digest) || window.get_size_bytes() > view_.options.max_response_bytes_in_flight) {
       has_skipped_batch = true;
       continue;

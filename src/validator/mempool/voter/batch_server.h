@@ -22,8 +22,9 @@ class BatchServer {
   explicit BatchServer(const NetworkView& view);
 
   // Sends the held batches that are not in flight to `peer`. Each limit is checked before a batch's cost is added, so a
-  // repeated request gets every held batch, whatever its size and the settings.
-  void answer_request(PeerIndex peer, const BatchRequest& request, MonotonicTime now);
+  // repeated request gets every held batch, whatever its size and the settings. While `is_uplink_saturated`, it omits
+  // those that no block lists.
+  void answer_request(PeerIndex peer, const BatchRequest& request, bool is_uplink_saturated, MonotonicTime now);
   // The link has failed or is new, so the responses in flight may be lost.
   void forget_responses(PeerIndex peer) { windows_[peer] = ResponseWindow{view_.context}; }
   // Requests the offered batches that have not come from `author`.

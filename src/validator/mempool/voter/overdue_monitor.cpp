@@ -72,7 +72,9 @@ void OverdueMonitor::advance(const std::function<bool(PeerIndex)>& is_reportable
   has_new_reports_ = false;
   // A request that queues in the uplink arrives after the batch, and its responses saturate the peers' uplinks too.
   if (!is_uplink_saturated) request_missing_batches();
-  if (now.monotonic >= next_report_time_) send_report(is_reportable, now);
+  // A report takes up to 17 kB for each peer, ahead of the votes.
+  const Duration extra_spacing = is_uplink_saturated ? kMaxListLifetime : Duration{};
+  if (now.monotonic >= next_report_time_ + extra_spacing) send_report(is_reportable, now);
   send_required_batches(now.monotonic);
 }
 
@@ -223,13 +225,13 @@ bool OverdueMonitor::is_newly_attested(const AttestedBatch& batch, MonotonicTime
   return now < batch.first_time + 2 * kMinBroadcastSpacing + view_.links.get_quorum_round_trip();
 }
 
-std::vector<BatchReference> OverdueMonitor::list_mandatory_batches(const std::function<bool(const Batch&)>& try_reserve,
+std::vector<BatchReference> OverdueMonitor::list_mandatory_batches(std::size_t min_holder_count,
+                                                                   const std::function<bool(const Batch&)>& try_reserve,
                                                                    MonotonicTime now) const {
   const Chain& chain = view_.context.chain;
   std::vector<AttestedBatch> batches;
   for (const auto& [digest, attested] : attested_batches_) {
-    if (attested.max_holder_count >= get_min_overdue_holder_count(chain) && !pool_.is_committed(digest))
-      batches.push_back(attested);
+    if (attested.max_holder_count >= min_holder_count && !pool_.is_committed(digest)) batches.push_back(attested);
   }
   // The leader needs a batch's content to vote for its own block.
   const auto is_new = [&](const AttestedBatch& batch) { return is_newly_attested(batch, now); };

@@ -34,8 +34,9 @@ class OverdueMonitor {
                NextDeadline& deadline);
 
   // What this validator must list as leader, unless an ancestor does. The most recently attested come first. A batch
-  // that no quorum holds is included only if `try_reserve(batch)`.
-  [[nodiscard]] std::vector<BatchReference> list_mandatory_batches(const std::function<bool(const Batch&)>& try_reserve,
+  // that no quorum holds is included only if it has `min_holder_count` holders and `try_reserve(batch)`.
+  [[nodiscard]] std::vector<BatchReference> list_mandatory_batches(std::size_t min_holder_count,
+                                                                   const std::function<bool(const Batch&)>& try_reserve,
                                                                    MonotonicTime now) const;
   // Whether the reports prove that the batch came from its author, as one honest reporter or holder does.
   [[nodiscard]] bool is_authentic(const Hash& digest) const;
