@@ -49,6 +49,22 @@ TEST_F(CheckSharingTest, SharesChecksAtAnyRateOnceTheCheckersSaturateAndLaterRet
   EXPECT_EQ(find_mode_after(40s, 0), Mode::check);
 }
 
+TEST_F(CheckSharingTest, SharesChecksWhileItsTimersAreLateAndClaimsSaveEnough) {
+  // The peers are distant, so requests are broadcast.
+  driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 90ms)});
+  const auto find_mode_after_pause = [&](Duration pause, std::size_t request_count) {
+    driver.deliver_message(BatchesChecked{.request_count = request_count});
+    driver.now.monotonic += pause;
+    receive_batch(make_batch_with_first_checker(1));
+    return take_modes().back();
+  };
+  EXPECT_EQ(find_mode_after_pause(400ms, 100), Mode::check);
+  EXPECT_EQ(find_mode_after_pause(0ms, 5'000), Mode::check);
+  EXPECT_EQ(find_mode_after_pause(400ms, 5'000), Mode::defer);
+  driver.advance_time(11s);
+  EXPECT_EQ(find_mode_after_pause(0ms, 5'000), Mode::check);
+}
+
 TEST_F(CheckSharingTest, HeavyLoadAloneSharesNoChecksWithDistantPeers) {
   driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 90ms)});
   report_heavy_load();

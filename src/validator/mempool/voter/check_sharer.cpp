@@ -16,6 +16,12 @@ constexpr std::size_t kSpareCheckerPercent = 8;
 constexpr Duration kMinDistantRoundTrip = 50ms;
 // More validators check each batch while over this share of the deferred batches gets too few claims.
 constexpr std::size_t kMaxUnclaimedPercent = 5;
+// The process is starved if timers that are this late add up to this share of the time. It then shares checks for this
+// long, unless a peer's claims of one round would save fewer checks than this, which is what their message costs.
+constexpr Duration kMinTimerLateness = 5ms;
+constexpr double kStarvedLatenessShare = 0.1;
+constexpr Duration kStarvedSharingPeriod = 10s;
+constexpr double kMinChecksPerClaim = 16;
 
 Metric& get_outcome_counter(MetricRegistry& metrics, std::string_view outcome) {
   return metrics.get_counter("mempool_deferred_checks_total", "Batches whose signature checks were left to peers.",
@@ -121,7 +127,8 @@ void CheckSharer::record_checks(const BatchesChecked& checked, MonotonicTime now
   const auto threshold = static_cast<double>(view_.options.shared_check_threshold_per_s);
   const bool exceeds_threshold =
       load_.get_request_rate(now) > threshold && view_.links.get_quorum_round_trip() < kMinDistantRoundTrip;
-  if (threshold > 0 && (exceeds_threshold || load_.is_above_limit(now))) sharing_end_time_ = now + kMinSharingPeriod;
+  if (threshold > 0 && (exceeds_threshold || load_.is_above_limit(now)))
+    sharing_end_time_ = std::max(sharing_end_time_, now + kMinSharingPeriod);
   if (unsent_claim_.digests.empty()) oldest_unsent_time_ = now;
   for (const Hash& digest : checked.valid_digests) {
     // No validator defers the checks of an inline batch.
@@ -130,6 +137,18 @@ void CheckSharer::record_checks(const BatchesChecked& checked, MonotonicTime now
     if (!claim_requests_.empty() && unsent_claim_.digests.size() < ValidityClaim::kMaxCount)
       unsent_claim_.digests.push_back(digest);
   }
+}
+
+void CheckSharer::record_late_wakeup(Duration lateness, MonotonicTime now) {
+  if (lateness < kMinTimerLateness || view_.options.shared_check_threshold_per_s == 0) return;
+  lateness_us_.add_count(static_cast<std::size_t>(lateness.count()), now);
+  // A pause has lowered the rate by now.
+  const double round_check_count = load_.get_request_rate(now - lateness) *
+                                   static_cast<double>(view_.options.request_weight) *
+                                   CheckLoadMonitor::Seconds{view_.rounds.get_round_time()}.count();
+  if (lateness_us_.get_rate(now) > kStarvedLatenessShare * Duration::period::den &&
+      round_check_count >= kMinChecksPerClaim * static_cast<double>(view_.context.chain.get_validator_count() - 1))
+    sharing_end_time_ = now + kStarvedSharingPeriod;
 }
 
 void CheckSharer::record_claim(PeerIndex peer, const ValidityClaim& claim, MonotonicTime now) {

@@ -25,6 +25,9 @@ class CheckSharer {
   // A vote will wait for the block's batches, and the view timer does not allow for claims that never come.
   void limit_waits(const BlockContent& block, MonotonicTime now);
   void record_checks(const BatchesChecked& checked, MonotonicTime now);
+  // A timer fired `lateness` after its time. A processor quota delays all threads alike, so no queue forms at the
+  // checkers.
+  void record_late_wakeup(Duration lateness, MonotonicTime now);
   void record_claim(PeerIndex peer, const ValidityClaim& claim, MonotonicTime now);
   void forget_claims(PeerIndex peer);
   void record_claim_request(PeerIndex peer, MonotonicTime now);
@@ -56,6 +59,7 @@ class CheckSharer {
 
   const NetworkView& view_;
   CheckLoadMonitor& load_;
+  RateMeter lateness_us_;
   MonotonicTime sharing_end_time_;
   // The peers that have asked for claims, and until when.
   std::map<PeerIndex, MonotonicTime> claim_requests_;
