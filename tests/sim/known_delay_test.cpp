@@ -57,19 +57,28 @@ TEST(StallingRunTest, EachFaultyLeaderInARowCostsAtMostOneTerm) {
   }
 }
 
-// The slow machine has about 60% of the needed processor time. Its missing votes also get honest leaders demoted.
-TEST(KnownDelayTest, OrdersExceedTheResumeTimeoutWhenANeededVoterSuddenlySlowsBelowTheLoad) {
+// The slow machine has about 60% of the needed processor time, and 95% once it takes its peers' claims. Its missing
+// votes also get honest leaders demoted.
+std::int64_t measure_latency_with_slow_voter_ms(std::uint64_t seed) {
   set_log_level(LogLevel::off);
-  Simulator simulator{1, false};
+  Simulator simulator{seed, false};
   simulator.ignore_violations("demotion");
   Cluster cluster{simulator, make_four_site_options(7, 100)};
   const OpenLoopLoad::Report report = run_slow_quorum(
       cluster, {.requests_per_s = kDailyOrdersPerS / 100, .duration = 20s, .slow_host_count = 1, .slowdown_factor = 7});
   fmt::print("{}\n", format_report(report));
   EXPECT_EQ(simulator.get_violation(), std::nullopt);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(report.max_latency_ms, kResumeTimeout / 1ms), "max_latency_ms");
-  EXPECT_LE(report.max_latency_ms, 13'000);
   EXPECT_EQ(report.uncommitted_count, 0U);
+  return report.max_latency_ms;
+}
+
+// About half of the seeds miss the promise, and which ones depends on the timing of the machine's preemptions.
+TEST(KnownDelayTest, OrdersExceedTheResumeTimeoutWhenANeededVoterSuddenlySlowsBelowTheLoad) {
+  std::int64_t max_latency_ms = 0;
+  for (std::uint64_t seed = 1; seed <= 5; ++seed)
+    max_latency_ms = std::max(max_latency_ms, measure_latency_with_slow_voter_ms(seed));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_latency_ms, kResumeTimeout / 1ms), "max_latency_ms");
+  EXPECT_LE(max_latency_ms, 13'000);
 }
 
 // The stall cannot be told from a loss of quorum, after which orders must be refused within 1.1 s.
