@@ -68,6 +68,14 @@ TEST_F(SlowUplinkTest, EachLateProbeReleasesLimitedBytesAndNoExpiredBatch) {
   EXPECT_EQ(count_batches_after(1s), 0U);
 }
 
+TEST_F(SlowUplinkTest, TimeWithoutACoreDoesNotCountAgainstAProbe) {
+  delay_first_probe();
+  for (int count = 0; count < 3; ++count) {
+    driver.now.monotonic += 400ms;
+    EXPECT_FALSE(submit_request());
+  }
+}
+
 TEST_F(SlowUplinkTest, LeaderListsOnlyBatchesThatAQuorumHolds) {
   const Batch batch = receive_batch(make_batch(1));
   saturate_uplink();

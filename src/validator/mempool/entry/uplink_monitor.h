@@ -61,6 +61,13 @@ class UplinkMonitor {
     send_probe();
   }
 
+  // A timer fired `lateness` after its time, so the replies have waited as long for this process.
+  void record_late_wakeup(Duration lateness) {
+    if (!reply_deadline_) return;
+    probe_time_ += lateness;
+    *reply_deadline_ += lateness;
+  }
+
   // Call it after a pause of this process, which says nothing about the uplink.
   void discard_probe() {
     reply_deadline_.reset();

@@ -16,9 +16,8 @@ constexpr std::size_t kSpareCheckerPercent = 8;
 constexpr Duration kMinDistantRoundTrip = 50ms;
 // More validators check each batch while over this share of the deferred batches gets too few claims.
 constexpr std::size_t kMaxUnclaimedPercent = 5;
-// The process is starved if timers that are this late add up to this share of the time. It then shares checks for this
-// long, unless a peer's claims of one round would save fewer checks than this, which is what their message costs.
-constexpr Duration kMinTimerLateness = 5ms;
+// The process is starved if the lateness of its timers adds up to this share of the time. It then shares checks for
+// this long, unless a peer's claims of one round would save fewer checks than this, which is what their message costs.
 constexpr double kStarvedLatenessShare = 0.1;
 constexpr Duration kStarvedSharingPeriod = 10s;
 constexpr double kMinChecksPerClaim = 16;
@@ -140,7 +139,7 @@ void CheckSharer::record_checks(const BatchesChecked& checked, MonotonicTime now
 }
 
 void CheckSharer::record_late_wakeup(Duration lateness, MonotonicTime now) {
-  if (lateness < kMinTimerLateness || view_.options.shared_check_threshold_per_s == 0) return;
+  if (view_.options.shared_check_threshold_per_s == 0) return;
   lateness_us_.add_count(static_cast<std::size_t>(lateness.count()), now);
   // A pause has lowered the rate by now.
   const double round_check_count = load_.get_request_rate(now - lateness) *
