@@ -174,9 +174,10 @@ TEST_F(InlineRouteTest, RouteFollowsTheLoadOfTheNetwork) {
   };
   EXPECT_TRUE(is_inline_at(20'000, 10ms));
   EXPECT_TRUE(is_inline_at(33'000, 10ms));
-  EXPECT_TRUE(is_inline_at(33'000, 20ms)) << "the upload takes 13 ms of that round";
+  EXPECT_TRUE(is_inline_at(38'000, 20ms)) << "the upload takes 15 ms of that round";
   EXPECT_FALSE(is_inline_at(45'000, 30ms));
-  EXPECT_FALSE(is_inline_at(33'000, 20ms)) << "the upload would add to that round";
+  EXPECT_FALSE(is_inline_at(38'000, 20ms)) << "the upload would add to that round";
+  EXPECT_TRUE(is_inline_at(27'000, 25ms)) << "broadcast has lengthened that round";
   EXPECT_TRUE(is_inline_at(20'000, 10ms));
   EXPECT_FALSE(is_inline_at(120'000, 10ms));
   EXPECT_TRUE(is_inline_at(20'000, 10ms));

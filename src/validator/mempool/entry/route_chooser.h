@@ -40,6 +40,7 @@ class RouteChooser {
   std::optional<MonotonicTime> first_full_proposal_time_;  // Set while every later proposal was full too.
   MonotonicTime overdue_time_ = MonotonicTime::min();      // When overdue requests were last sealed.
   MonotonicTime broadcast_end_time_ = MonotonicTime::min();
+  bool is_load_low_ = false;  // The inline route can carry it, whatever else causes broadcasts.
   bool is_inline_ = false;
   Metric& inline_gauge_;
 };
