@@ -229,7 +229,7 @@ TEST_F(CheckSharingTest, ClaimsWhatThisValidatorFoundValidToThosePeersThatAsk) {
 }
 
 TEST_F(CheckSharingTest, ClaimWaitsForABatchLessWhileRoundsAreShort) {
-  receive_message(3, ClaimRequest{});
+  for (const PeerIndex peer : {1, 2, 3}) receive_message(peer, ClaimRequest{});
   for (const auto& [round_time, wait] : {std::pair{6ms, 13ms}, {60ms, 30ms}, {400ms, 50ms}}) {
     driver.deliver_message(ProposalScheduled{.leader = 1, .round_time = round_time});
     driver.deliver_message(BatchesChecked{{make_batch(1).get_digest()}, 1});
@@ -238,6 +238,14 @@ TEST_F(CheckSharingTest, ClaimWaitsForABatchLessWhileRoundsAreShort) {
     driver.advance_time(1ms);
     EXPECT_EQ(take_sent<ValidityClaim>().size(), 1U);
   }
+}
+
+TEST_F(CheckSharingTest, ClaimsForAFewSlowPeersAreSpacedButNotDelayed) {
+  receive_message(3, ClaimRequest{});
+  for (int count = 0; count < 2; ++count) driver.deliver_message(BatchesChecked{{make_batch(1).get_digest()}, 1});
+  EXPECT_EQ(take_sent<ValidityClaim>().size(), 1U);
+  driver.advance_time(13ms);
+  EXPECT_EQ(take_sent<ValidityClaim>().size(), 1U);
 }
 
 TEST_F(CheckSharingTest, ClaimTravelsWithAnOwnBatch) {

@@ -200,8 +200,10 @@ void CheckSharer::send_claims(NextDeadline& deadline) {
   // A claim of its own is a message to every peer, so digests first wait for a batch to travel with, at least as long
   // as busy authors take between batches. Votes wait for the claims, so a wait of a whole round would lengthen rounds.
   const Duration spacing = view_.get_broadcast_spacing();
-  if (!deadline.poll_timer(oldest_unsent_time_ + std::clamp(view_.rounds.get_round_time() / 2, spacing / 4, spacing)))
-    return;
+  // While only a few slow peers ask, no batch carries claims, and the wait only separates the messages.
+  const MonotonicTime start_time = needs_shared_checks(deadline.get_now()) ? oldest_unsent_time_ : claim_send_time_;
+  if (!deadline.poll_timer(start_time + std::clamp(view_.rounds.get_round_time() / 2, spacing / 4, spacing))) return;
+  claim_send_time_ = deadline.get_now();
   std::vector<PeerIndex> peers;
   peers.reserve(claim_requests_.size());
   for (const auto& [peer, expiry_time] : claim_requests_) peers.push_back(peer);

@@ -77,6 +77,7 @@ class CheckSharer {
   boost::circular_buffer<Hash> recent_valid_digests_{ValidityClaim::kMaxCount};
   ValidityClaim unsent_claim_;
   MonotonicTime oldest_unsent_time_;
+  MonotonicTime claim_send_time_ = MonotonicTime::min();
   MonotonicTime next_cleanup_time_;
   Metric& trusted_batch_count_;
   Metric& unclaimed_batch_count_;
