@@ -114,6 +114,26 @@ TEST_F(RelayTest, SendsDirectlyAfterARelayedBatchWasNotListed) {
   EXPECT_EQ(count_batches_after(10ms), 1U);
 }
 
+TEST_F(RelayTest, ChoosesNoRelayThatHasRecentlyAnsweredLate) {
+  std::vector<Duration> round_trips(network.chain.get_validator_count(), 2ms);
+  for (const Duration round_trip : {15ms, 1ms}) {
+    round_trips[3] = round_trip;
+    driver.deliver_message(RoundTripsMeasured{round_trips});
+  }
+  std::set<PeerIndex> relays;
+  for (int count = 0; count < 300; ++count) {
+    ASSERT_FALSE(submit_request(15'000));
+    driver.advance_time(7ms);
+    for (const auto& sent : take_sent<BatchMessage>()) commit_block(make_block(++counter, {sent.message.batch}));
+    for (const auto& sent : take_sent<RelayedBatch>()) {
+      relays.insert(sent.peers.at(0));
+      commit_block(make_block(++counter, {sent.message.batch}));
+    }
+  }
+  EXPECT_GT(relays.size(), network.chain.get_validator_count() / 2);
+  EXPECT_FALSE(relays.contains(3));
+}
+
 TEST_F(RelayTest, SendsDirectlyOnAWideAreaNetworkUntilThatTakesHalfOfTheUplink) {
   driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 100ms)});
   ASSERT_FALSE(submit_request());

@@ -22,11 +22,15 @@ class BatchSender {
   void send_batch(const Batch& batch, CheckSharer& sharer, MonotonicTime now);
   // Call it before UplinkMonitor::advance(), so that the next probe follows these batches.
   void send_waiting_batches(CheckSharer& sharer, Instant now);
+  // Call it after each measurement of the links.
+  void update_round_trips();
   // Both send digests only, and a peer requests what it lacks: a backlog must not multiply the upload.
   void offer_to_peer(PeerIndex peer, Instant now);
   void offer_overdue_batches(UnixTimeMs unix_ms, NextDeadline& deadline);
 
  private:
+  // Moves `count` random ones of the two thirds of `peers` that answer soonest to the front, and shuffles the others.
+  void choose_relays(std::vector<PeerIndex>& peers, std::size_t count);
   void upload_batch(const Batch& batch, CheckSharer& sharer, MonotonicTime now);
   // Of the unlisted, unexpired batches that were sealed by `seal_time`.
   [[nodiscard]] BatchOffer make_offer(MonotonicTime seal_time, UnixTimeMs unix_ms) const;
@@ -36,6 +40,8 @@ class BatchSender {
   const BudgetReporter& reporter_;
   const UplinkMonitor& uplink_;
   std::deque<Batch> waiting_batches_;  // They are candidates, so admission bounds them.
+  // By peer. Each halves with a measurement, because a starved peer answers some heartbeats in time.
+  std::vector<Duration> peak_round_trips_;
   std::mt19937_64 generator_;
   MonotonicTime next_offer_time_;
   MonotonicTime relay_allowed_time_;
