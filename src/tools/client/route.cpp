@@ -58,10 +58,14 @@ void Route::set_answer(OpenRequest& request, Answer answer) {
 }
 
 Route::Requests::iterator Route::find_first_unsent() {
+  const auto is_unsent = [](const OpenRequest& request) {
+    return request.answer != Answer::awaited && request.answer != Answer::accepted;
+  };
+  std::size_t unsent_count = requests.size() - awaited_count - accepted_count;
+  if (2 * unsent_count > requests.size()) return std::ranges::find_if(requests, is_unsent);
   auto position = requests.end();
-  for (std::size_t unsent_count = requests.size() - awaited_count - accepted_count; unsent_count > 0;) {
-    const Answer answer = (--position)->answer;
-    if (answer != Answer::awaited && answer != Answer::accepted) --unsent_count;
+  while (unsent_count > 0) {
+    if (is_unsent(*--position)) --unsent_count;
   }
   return position;
 }

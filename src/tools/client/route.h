@@ -95,7 +95,7 @@ struct Route {
 
   void set_answer(OpenRequest& request, Answer answer);
   void remove_request(OpenRequest& request);
-  // The first request that is neither awaited nor accepted. It searches from the end.
+  // The first request that is neither awaited nor accepted. It searches from the nearer end.
   [[nodiscard]] Requests::iterator find_first_unsent();
   [[nodiscard]] bool can_send() const { return endpoint && !has_declined_request && !is_paused; }
   [[nodiscard]] bool can_resume() const { return is_paused && awaited_count == 0; }
