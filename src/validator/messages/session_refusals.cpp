@@ -31,7 +31,10 @@ std::optional<ErrorCode> SessionRefusals::inherit_refusal(std::size_t source, co
   Record& record = entry->second;
   if (record.end_time <= now || sequence->after < record.first_number || sequence->after > record.last_number)
     return std::nullopt;
-  record.last_number = std::max(record.last_number, sequence->number);
+  if (sequence->number > record.last_number) {
+    record.last_number = sequence->number;
+    record.end_time = std::min(now + kRecordLifetime, record.max_end_time);
+  }
   return record.code;
 }
 
@@ -45,7 +48,7 @@ void SessionRefusals::record_refusal(std::size_t source, const exchange::Request
   Record& record = records_[key];
   if (record.end_time <= now) record = {sequence->number, sequence->number};
   record = {std::min(record.first_number, sequence->number), std::max(record.last_number, sequence->number), code,
-            now + kRecordLifetime};
+            now + kRecordLifetime, now + kMaxRecordLifetime};
 }
 
 void SessionRefusals::record_acceptance(std::size_t source, const exchange::RequestBody& body) {

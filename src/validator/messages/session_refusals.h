@@ -14,9 +14,11 @@ namespace furrow {
 // client's requests refused by forging or replaying those of its session.
 class SessionRefusals {
  public:
-  // A record ends this long after its latest refusal for another cause. The client has then seen that refusal, and
-  // may have had the request executed through another node.
+  // A record ends this long after its last new number, which lets it cover the requests in flight however slowly they
+  // arrive. It ends at the latest kMaxRecordLifetime after its last refusal for another cause, because the client may
+  // have had that request executed through another node.
   static constexpr Duration kRecordLifetime = std::chrono::seconds{1};
+  static constexpr Duration kMaxRecordLifetime = std::chrono::seconds{5};
   // Beyond this many records, a further session has none.
   static constexpr std::size_t kCapacity = 200'000;
 
@@ -51,6 +53,7 @@ class SessionRefusals {
     std::uint64_t last_number = 0;
     ErrorCode code{};
     MonotonicTime end_time;
+    MonotonicTime max_end_time;
   };
 
   [[nodiscard]] std::size_t hash_session(std::size_t source, const exchange::RequestBody& body) const;

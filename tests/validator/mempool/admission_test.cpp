@@ -119,12 +119,23 @@ TEST_F(SessionAdmissionTest, RefusalAffectsNoOtherSessionOrAddress) {
   EXPECT_EQ(submit_cancel({30, 20}), ErrorCode::consensus_stalled);
 }
 
-TEST_F(SessionAdmissionTest, InheritedRefusalsDoNotProlongTheRecord) {
+TEST_F(SessionAdmissionTest, ResendsDoNotProlongTheRecord) {
   refuse_cancel({20, 0});
+  EXPECT_EQ(submit_cancel({30, 20}), ErrorCode::consensus_stalled);
   driver.advance_time(SessionRefusals::kRecordLifetime / 2);
   EXPECT_EQ(submit_cancel({30, 20}), ErrorCode::consensus_stalled);
   driver.advance_time(SessionRefusals::kRecordLifetime / 2);
-  EXPECT_EQ(submit_cancel({40, 30}), std::nullopt);
+  EXPECT_EQ(submit_cancel({30, 20}), std::nullopt);
+}
+
+TEST_F(SessionAdmissionTest, RequestsThatArriveSlowlyProlongTheRecordUpToItsLimit) {
+  constexpr Duration kInterval = SessionRefusals::kRecordLifetime / 2;
+  refuse_cancel({1, 0});
+  for (std::uint64_t after = 1; after <= SessionRefusals::kMaxRecordLifetime / kInterval; ++after) {
+    EXPECT_EQ(submit_cancel({after + 1, after}), ErrorCode::consensus_stalled) << after;
+    driver.advance_time(kInterval);
+  }
+  EXPECT_EQ(submit_cancel({100, 1}), std::nullopt);
 }
 
 TEST_F(SessionAdmissionTest, RefusesTheRequestsThatWaitForOneThatTheIngressRefused) {
