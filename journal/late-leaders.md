@@ -31,7 +31,8 @@ Four smaller rules close the prototype's gaps:
 - If the term starts nevertheless, a leader that still owes its answer is suspected after three round times, at least 50 ms. That wait includes its present round trip, because a view change demotes it.
 
 Wide-area networks have no probes. A round there is about as long as a typical pause, and distant leaders announce already. They gain only the rule on late wakeups: on three sites with 4 of 31 validators under `steal`, long rounds
-fell from 15.8 and 10.2% of the time to 9.3 and 8.0%. Probes should remove the rest, but need a lead of about twelve pipelined heights, and were not built.
+fell from 15.8 and 10.2% of the time to 9.3 and 8.0%. Such a validator also announces six terms ahead instead of two, so that its next pause ends first.
+By itself that lowered p99 from 321, 233 and 280 ms to 238, 216 and 252 in three seeds. Probes would need a lead of about twelve pipelined heights, by when most pauses are over, and were not built.
 
 A leader that stops in mid-term without any earlier sign still costs the view timer, about 250 ms. Probing it would save at most half of that, and would demote honest leaders for pauses of 100 ms, which frees faulty ones. Not built.
 

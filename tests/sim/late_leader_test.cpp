@@ -76,6 +76,33 @@ TEST(LateLeaderTest, NoLeaderHandsItsTermOverToTheNextOne) {
   EXPECT_GT(terms.size(), 30U);
 }
 
+// Each pause lasts about four terms.
+TEST(LateLeaderTest, AValidatorThatPausesOnAWideAreaNetworkHandsOverBeforeItsNextPause) {
+  ClusterOptions options = make_local_options();
+  options.links.site_round_trips = {{30ms}};
+  RunningCluster run{options, 1, 10ms};
+  run.simulator.run_for(3s);
+  constexpr HostIndex kPausedHost = 9;
+  const auto run_cycles = [&](int cycle_count) {
+    for (int cycle = 0; cycle < cycle_count; ++cycle) {
+      run.cluster.get_host(kPausedHost).preempt_process(240ms);
+      run.simulator.run_for(340ms);
+    }
+  };
+  run_cycles(6);
+  std::map<Term, std::uint64_t> lead_term_counts;
+  run.cluster.get_network().set_filter([&](HostIndex sender, HostIndex, const PeerMessage& message) {
+    const auto* hand_over = find_message<ConsensusPeerMessage, HandOver>(message);
+    const Term term = run.cluster.get_chain().get_term(run.cluster.get_host(0).get_view().consensus.current_height);
+    if (hand_over != nullptr && sender == kPausedHost)
+      lead_term_counts.try_emplace(hand_over->term, hand_over->term.value - std::min(term, hand_over->term).value);
+    return true;
+  });
+  run_cycles(30);
+  EXPECT_GE(lead_term_counts.size(), 8U);
+  for (const auto& [term, lead_term_count] : lead_term_counts) EXPECT_GE(lead_term_count, 3U) << "term " << term.value;
+}
+
 // The predecessors never get the signatures, so only a view change can end such a term.
 TEST(LateLeaderTest, ALeaderThatAnswersNoProbeIsTimedOutWithin150Ms) {
   RunningCluster run{make_local_options(), 1, 2ms};

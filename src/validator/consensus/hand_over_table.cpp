@@ -3,12 +3,12 @@
 namespace furrow::consensus {
 
 void HandOverTable::add_hand_over(PeerIndex signer, const HandOver& hand_over) {
-  HandOver& entry = hand_overs_[signer][hand_over.term.value % 2];
+  HandOver& entry = hand_overs_[signer][hand_over.term.value % kTermCount];
   if (hand_over.term >= entry.term) entry = hand_over;
 }
 
 const HandOver* HandOverTable::find_hand_over(PeerIndex signer, Term term) const {
-  const HandOver& entry = hand_overs_[signer][term.value % 2];
+  const HandOver& entry = hand_overs_[signer][term.value % kTermCount];
   return entry.term == term && term != Term{} ? &entry : nullptr;
 }
 

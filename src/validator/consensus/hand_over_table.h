@@ -4,9 +4,11 @@
 
 namespace furrow::consensus {
 
-// Each validator's latest HandOver for an even term and for an odd one.
+// Each validator's latest HandOver for each of kTermCount consecutive terms.
 class HandOverTable {
  public:
+  static constexpr std::size_t kTermCount = 8;
+
   explicit HandOverTable(const Chain& chain) : chain_{chain}, hand_overs_(chain.get_validator_count()) {}
 
   // `hand_over` is authentic.
@@ -17,7 +19,7 @@ class HandOverTable {
 
  private:
   const Chain& chain_;
-  std::vector<std::array<HandOver, 2>> hand_overs_;
+  std::vector<std::array<HandOver, kTermCount>> hand_overs_;
 };
 
 }  // namespace furrow::consensus

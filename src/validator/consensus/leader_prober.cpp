@@ -3,7 +3,6 @@
 namespace furrow::consensus {
 namespace {
 
-// Validators of release 0.5.0 answer no probe.
 constexpr RulesVersion kFirstProbeRulesVersion = 6;
 // By how many heights each precedes the term. The block that names a successor precedes it by 2.
 constexpr std::uint64_t kAnnouncementLeadHeightCount = 6;
@@ -19,9 +18,11 @@ void LeaderProber::handle_link_change(PeerIndex peer) {
   }
 }
 
-bool LeaderProber::is_enabled() const {
-  return !replica_.distances.is_wide_area() && replica_.chain.get_epoch().rules_version >= kFirstProbeRulesVersion;
+bool LeaderProber::are_all_peers_upgraded() const {
+  return replica_.chain.get_epoch().rules_version >= kFirstProbeRulesVersion;
 }
+
+bool LeaderProber::is_enabled() const { return !replica_.distances.is_wide_area() && are_all_peers_upgraded(); }
 
 Term LeaderProber::get_announced_term() const {
   return replica_.chain.get_term(replica_.get_next_proposal_height() + kAnnouncementLeadHeightCount);

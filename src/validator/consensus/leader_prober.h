@@ -21,6 +21,8 @@ class LeaderProber {
   // A probe or its answer may have been lost.
   void handle_link_change(PeerIndex peer);
 
+  // Release 0.5.0 answers no probe, and keeps a HandOver for only two terms.
+  [[nodiscard]] bool are_all_peers_upgraded() const;
   // Whether leaders announce and are probed.
   [[nodiscard]] bool is_enabled() const;
   // The latest term whose announcement is due at the next proposal's height.
