@@ -1,6 +1,6 @@
 # How requests reach a block between responsive rounds
 
-Status: partly superseded by [admission-window](admission-window.md) and [overdue-batches](overdue-batches.md).
+Status: partly superseded by [starved-routes](starved-routes.md), [admission-window](admission-window.md) and [overdue-batches](overdue-batches.md).
 
 Both routes remain, but the choice between them now follows the uplink setting and the overload state. Voters do refuse blocks that
 omit overdue batches.

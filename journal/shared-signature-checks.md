@@ -1,6 +1,6 @@
 # Dividing signature checks between validators
 
-Status: current.
+Status: current. [starved-routes](starved-routes.md) adds the rules for a few slow validators.
 
 ## Problem
 
