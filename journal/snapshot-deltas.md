@@ -83,7 +83,8 @@ The first vote cannot come earlier in a useful way: an order commits only with i
 The limit for these 7.7 s of processor time on three cores is 2.6 s. The state's 3.4 GiB must also be cleared by the kernel. That takes 0.9 s if the virtual machine's
 host has the pages mapped, and took 5.5 and 8.9 s here when it had not, which no change to the restore removes.
 
-A start of 100 validators without a state costs each 0.3 s of processor time, 70% of it in the links' handshakes.
+A start of 100 validators without a state costs each 0.3 s of processor time, 70% of it in the links' handshakes. Replaying a small block
+costs 0.23 ms over all threads. The soak's `snapshot_interval_bytes` of 16 MiB allows 8,000 of those, which is 6 s for 100 validators on 32 cores. That probably explains most of its 10.8 s, and was not confirmed.
 
 ## The upgrade from 0.2.0
 

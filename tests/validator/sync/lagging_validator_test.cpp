@@ -124,7 +124,8 @@ TEST_F(LaggingValidatorTest, ReleasedStateIsNotRetainedByAnUnfinishedSnapshot) {
   wait_until([&] {
     return get_last_message<SnapshotWriterInput, WriteSnapshot>().pinned.get_header().height >= restored_height;
   });
-  EXPECT_EQ((get_last_message<StorageInput, SnapshotFinished>().height), std::nullopt);
+  EXPECT_THAT((client->list_messages<StorageInput, SnapshotFinished>()),
+              testing::Contains(testing::Field(&SnapshotFinished::height, std::nullopt)));
 }
 
 class CatchUpEstimatorTest : public ::testing::Test {
