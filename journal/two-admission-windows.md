@@ -51,12 +51,16 @@ In the simulator, with seed 1 and after the first seconds:
 | Disks, 300% of 20,000/s | 18,241; 906 | 19,622; 830 |
 | Links, 300% of 28,000/s | 27,396; 792 | 27,395; 766 |
 
-So the steady state of a uniform load without sessions is unchanged. On real processes, on four cores of a busy machine, `known_overload_stalls_sessions` offers 336,000 orders:
+So the steady state of a uniform load without sessions is unchanged. A step to five times a capacity of 8,000/s on four sites changed more. Over its first 10 s and seeds 1 to 4, the longest order took 5.6 to 9.0 s and now 3.3 to 4.8,
+and 5,500 to 7,330 committed a second against 7,600 to 7,896 now.
+
+On real processes, on four cores of a busy machine, `known_overload_stalls_sessions` offers 336,000 orders:
 
 | Build | Committed | Skipped or expired | p50 / p99, ms |
 |---|---|---|---|
 | Before, one run | 187,067 | 19,075 | 1,515 / 7,200 |
-| With both windows and the sessions' fixes, three runs | 176,947 to 228,458 | 99 to 148 | 529 to 1,314 / 3,800 to 4,560 |
+| With both windows and some or all of the sessions' fixes, two runs | 222,708; 176,947 | 99; 124 | 719 / 3,800; 1,314 / 4,000 |
+| Also with [the gateway's budget](bugs/signature-queue-held-requests-for-seconds.md) and later changes to consensus, two runs | 251,844; 260,402 | 11; 1,177 | 721 / 3,590; 893 / 4,290 |
 
 It requires a p99 below 3 s, and still fails. Validators then commit within 0.7 to 2 s. The rest of the tail follows moments at which all sessions of the busiest validator are declined together, and wait for their accepted requests
 before they resend. A batch that is listed before its predecessor is the likely cause, which was not confirmed.
@@ -64,6 +68,7 @@ before they resend. A batch that is listed before its predecessor is the likely 
 ## What remains
 
 - The first requests of a step wait until the first is late. On a network far below the usual load that is several seconds of work, unless `mempool.usual_load_bytes_per_s` says so.
+- 100 validators on one machine were not measured with this design.
 - When links suddenly fall to a tenth of the load, the 0.7 s before a probe is late still take 7 s.
 - On saturated links with deep buffers, consensus messages queue behind batches, and rounds take 150 to 300 ms. No window that fills the links gives 1 s there.
 - A step from idle to many times the usual load is refused in part while the commit rate catches up, which quadruples the window with each commit latency.
