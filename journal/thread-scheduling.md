@@ -1,6 +1,6 @@
 # Thread priorities and wake-ups
 
-Status: partly superseded by [execution-capacity](execution-capacity.md).
+Status: partly superseded by [execution-capacity](execution-capacity.md), [fewer-wakeups](fewer-wakeups.md) and [background-work](background-work.md).
 
 The executor and the hasher are now latency threads too.
 
