@@ -38,9 +38,10 @@ bool restore_segment(Catalog& catalog, const SegmentDescription& segment) {
 // Results are verified against the headers of any segment, because a power loss can keep an archived run and lose the
 // commit record after it.
 CatalogView select_copy(const Catalog& catalog, const SegmentDescription& archive, const IndexEntry& entry) {
+  const Catalog::View original = catalog.get_view();  // PersistentMap needs it while the copy is changed.
   CatalogView view;
   if (entry.kind == EntryKind::results) {
-    view = *catalog.get_view();
+    view = *original;
     for (SegmentDescription segment : view.list_segments_with(entry.kind, entry.heights)) {
       segment.remove_heights(entry.kind, {entry.heights});
       view.set_segment(std::move(segment));
