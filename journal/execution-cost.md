@@ -62,6 +62,18 @@ The largest gain was invisible in the profile. Every table began at a huge page,
 | Not tuned on: capacity with 80% in one market | 808, 739 | 253, 243 |
 | Not tuned on: daily, under rules version 5 | 3,597, 3,245 | 1,639, 1,653 |
 
+## Four validators
+
+`furrow bench --validators 4 --resting-orders 2000000 --rate 1200000 --orders-per-request 10 --burst-factor 1` ran alternately on an otherwise idle machine with 32 vCPUs. Release 0.4.0 sent its plain flow, and this build, which also has
+the release's other changes, sent sessions. Every run exited with 0, no wrong answer and four equal state hashes. Each cell has the committed orders/s, and the seconds for which the vCPUs waited for the host.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 0.4.0 | 664,000; 36 | 374,000; 169 | 868,000; 3 |
+| This build | 402,000; 112 | 720,000; 1 | 701,000; 2 |
+
+The medians favour this build, but only through the host's load. **In the runs without it, 0.4.0 commits a fifth more, so the target is missed.** Release 0.5.0 committed 565,000 to 630,000 on another day.
+
 ## What failed
 
 | Attempt | Result |
