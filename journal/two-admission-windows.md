@@ -40,6 +40,9 @@ Single runs, in the simulator unless stated.
 | An author's unlisted bytes get a third of its share | On real links, a p99 of 3.9 and 4.6 s, within the spread without it |
 | An overloaded validator with a request older than the tolerated delay gets the least window | On real links, 4.3, 4.7 and 6.2 s |
 
+Not kept: 275 ms instead of 375 below the usual load. Over twelve seeds it lowered p99 by about 150 ms with slow disks and with slow signature checks, at about the same throughput. It was not tried with a starved needed voter,
+whose long rounds need the larger window. With either value, `TenTimesWhatTheSignatureChecksAllow` has a p99 of 2.0 s with seeds 3 and 12, above its bound, probably from the backlog of the first moments.
+
 ## Results
 
 In the simulator, with seed 1 and after the first seconds:
