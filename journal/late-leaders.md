@@ -59,6 +59,9 @@ On 100 validators on 34 machines, with the daily load and 12 validators limited 
 
 The rest are rounds with large or broadcast payloads, and all of the slowest 1% of the orders took the broadcast route.
 
+Ten processes on four cores of a machine with a load average of 100, two of them sharing a core with eight busy loops, showed no gain. In three alternating pairs, p99 was 122, 77 and 86 ms before, and 106, 84 and 146 after.
+The old build had no gap over 50 ms there, so the runs had no late leader to remove. They were not repeated on a quiet machine.
+
 With ten liars of 31, two seeds each:
 
 | `--behaviors` | p99 before | p99 after | Liars' blocks before | After |
