@@ -24,7 +24,7 @@ A sample detaches nothing, and counts skipped orders among its 2,000.
 
 At first a trigger order and a liquidation took the end of that budget for an empty book. An independent, model-run test of the fix cancelled 120,000 bids ahead of a live one: a stop-loss filled nothing and moved its
 trigger price, and a liquidation deleveraged 20,000 lots of an uninvolved account. Now the trigger order stays due and its market waits for the next block, and the liquidation ends the block's liquidation budget.
-It cannot be skipped instead, because no mark price may move before the pass has ended. That wait [is now limited](blocked-liquidation-delays-all-marks.md).
+It cannot be skipped instead, because no mark price may move before the pass has ended. Two attempts to limit that wait [failed](blocked-liquidation-delays-all-marks.md).
 
 ## Tests and cost
 
@@ -32,4 +32,4 @@ It cannot be skipped instead, because no mark price may move before the pass has
 
 In the original case, the slowest of another trader's 100 orders now takes 0.06 to 0.12 s in three runs, and a validator grows by at most 140 MiB.
 
-Behind more than 50,000 skipped orders, a taker gets `match_limit` and must retry, and a liquidation waits or deleverages. 4 million take at most 80 blocks with a taker, or 20 s without.
+Behind more than 50,000 skipped orders, a taker gets `match_limit` and must retry, and a liquidation delays all mark prices by a block for each 50,000. 4 million take at most 80 blocks with a taker, or 20 s without.

@@ -17,9 +17,6 @@ constexpr std::int64_t kAccountLiquidatedCost = 16;
 constexpr std::int64_t kCachedPositionsPerUnit = 16;
 // The account's other orders can no longer fill, and the timed cancels remove them.
 constexpr std::uint32_t kMaxCancelCount = 16;
-// The blocks for which skipped orders may delay the mark prices. See
-// journal/bugs/blocked-liquidation-delays-all-marks.md.
-constexpr std::uint8_t kMaxStepDelayCount = 2;
 
 // One block's steps, passes and closings of expired markets.
 class Liquidator {
@@ -46,10 +43,7 @@ class Liquidator {
       state_.waiting_accounts.clear_for_step(fraction.numerator != fraction.denominator);
       exposure_.reset();
       const std::int64_t market_count = markets.move_mark_prices(fraction, block_.events);
-      if (market_count == 0) {
-        block_.globals.step_delay_count = 0;
-        return;
-      }
+      if (market_count == 0) return;
       scan_.budget -= market_count;
       scan_.cursor = Portfolios::kFirstSlot;
     }
@@ -268,13 +262,12 @@ class Liquidator {
     prefetch_liquidations(position);
     do {
       const Crossing crossing = find_crossing(block_, taker.market, taker.side, taker.limit_price);
-      // Live orders may follow the skipped ones, so the next block continues. No mark price moves until then.
-      if (crossing == Crossing::blocked && block_.globals.step_delay_count < kMaxStepDelayCount) {
-        if (state_.markets.has_lagging_market()) ++block_.globals.step_delay_count;
+      // Live orders may follow the skipped ones, so the next block continues.
+      if (crossing == Crossing::blocked) {
         scan_.budget = 0;
         return;
       }
-      if (crossing != Crossing::maker) {
+      if (crossing == Crossing::none) {
         deleverage_counterparty(taker, compute_close_price(position, taker, lot_loss));
         continue;
       }

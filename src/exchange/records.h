@@ -57,9 +57,7 @@ struct Globals {
   AccountId trigger_account_cursor;  // The next account whose trigger orders have their capital checked.
   MarketId trigger_market_cursor;    // The next market whose turn it is to fire a trigger order.
   std::uint16_t rules_version;       // Of the last block. Version 5 leaves it 0, so test it with has_rules().
-  // The blocks since the mark prices were last current in which a liquidation's wait for the book has delayed a step.
-  std::uint8_t step_delay_count;
-  std::array<std::uint8_t, 95> reserved;
+  std::array<std::uint8_t, 96> reserved;
   FURROW_RECORD(Globals, net_deposits, insurance_fund_change, funding_balance, last_order_id, last_trade_id, height,
                 time_ms, last_trade_height, last_price_height, upgrade_height, last_withdrawal_id)
 

@@ -20,6 +20,7 @@ void ReferenceModel::run_steps_and_passes() {
       deleverage_counterparty(taker, market.info.mark_price);
     }
   }
+  const auto is_lagging = [](const ModelMarket& market) { return market.info.mark_price != market.info.oracle_price; };
   while (true) {
     if (pass_index_ == traders_.size()) pass_index_.reset();
     if (!has_budget()) return;
@@ -34,10 +35,7 @@ void ReferenceModel::run_steps_and_passes() {
     const std::int64_t lagging_count = std::ranges::count_if(markets_, is_lagging);
     if (lagging_count > 0) move_marks();
     was_last_step_partial_ = std::ranges::any_of(markets_, is_lagging);
-    if (lagging_count == 0) {
-      step_delay_count_ = 0;
-      return;
-    }
+    if (lagging_count == 0) return;
     liquidation_budget_ -= lagging_count;
     pass_index_ = 0;
   }
@@ -161,8 +159,7 @@ void ReferenceModel::liquidate_position(AccountId id) {
   const MarketConfig& market = config_.markets[taker.market.value];
   const std::size_t first_event_index = events_.size();
   do {
-    if (is_blocked(taker) && step_delay_count_ < 2) {
-      step_delay_count_ += std::ranges::any_of(markets_, is_lagging) ? 1 : 0;
+    if (is_blocked(taker)) {
       liquidation_budget_ = 0;
     } else if (!find_maker(taker)) {
       deleverage_counterparty(taker, get_close_price(taker, -get_lot_gain(taker.market, -get_sign(taker.side))));

@@ -34,7 +34,6 @@ EVENTS_PER_LIQUIDATION_STEP = 4
 CANCELS_PER_LIQUIDATION = 16
 SMALL_POSITION_FACTOR = 100
 MAX_PART_COUNT = 5
-MAX_STEP_DELAY_COUNT = 2
 ACCOUNTS_PER_SUM = 1024
 
 
@@ -52,7 +51,7 @@ class Liquidation(Triggers, Prices):
         self.waiting_accounts: list[Account] = []
         self.waiting_cost = 0
         self.was_last_step_partial = False
-        self.liquidation_count = self.step_delay_count = 0
+        self.liquidation_count = 0
 
     def is_funding_due(self) -> bool:
         return not self.waiting_accounts and super().is_funding_due()
@@ -168,7 +167,6 @@ class Liquidation(Triggers, Prices):
         """Returns False if every mark price equals its oracle price."""
         self.waiting_accounts, self.waiting_cost, self.was_last_step_partial = [], 0, False
         if not (moves := self.plan_step()):
-            self.step_delay_count = 0
             return False
         markets = [self.markets[index] for index in sorted(moves)]
         for market in markets:
@@ -252,8 +250,7 @@ class Liquidation(Triggers, Prices):
         price = get_close_price(market.get_tolerance() - gain)
         match = Match(taker, price, LIQUIDATION, max(0, market.config["maker_fee_ppm"]), 0)
         while True:
-            if self.is_blocked(market, taker.side, price) and self.step_delay_count < MAX_STEP_DELAY_COUNT:
-                self.step_delay_count += any(other.mark != other.oracle for other in self.markets)
+            if self.is_blocked(market, taker.side, price):
                 self.unit_count = 0
             elif not (maker := self.find_maker(market, taker.side, price)):
                 self.deleverage_position(taker, get_close_price(-gain))
