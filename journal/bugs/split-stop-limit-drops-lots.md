@@ -36,3 +36,11 @@ The ccxt class joins such an order with its successor. It first missed the fills
 
 24 bytes of state for each slot in which such an order has rested, one flag test in each matching step, and a second fill event where the exempt lots end. A replace at another price makes the order its signer's as a whole.
 An account that has meanwhile used all 32 trigger orders of the market, or its 1,024, does not get the remainder armed.
+
+## The prediction dropped a small remainder
+
+The independent, model-run test `split_stop_limit_rejects_fill_or_kill` gave the trade key $5 of the position. A fill-or-kill order for the whole resting stop-limit was rejected, although an immediate-or-cancel one filled it.
+The prediction took every remainder below the minimum notional for cancelled. That was harmless while only the end of the position caused a second step, but a remainder that is the whole position stays.
+It now runs the resting check on the assumed position, without the orders that its earlier steps removed. The checker's model had the same mistake. The C++ model, which forks the state, did not, but no random flow had reached the case.
+
+The test is `LossBudgetTest.FillOrKillReachesASmallRemainderBehindExemptLotsIfItIsTheWholePosition`. Only such a remainder costs more, one lookup of the account's closing orders.

@@ -82,9 +82,14 @@ Rejection fit_resting_order(const BlockContext& block, Order& order, Slot replac
   if (order.is_reduce_only == 0 && !is_below_min_notional(state, order) && has_free_margin(state, order, replaced_slot))
     return std::nullopt;
 
-  std::vector<Slot> slots = block.list_closing_orders(order.account, order.get_market());
+  return fit_closing_order(block, order, replaced_slot, block.list_closing_orders(order.account, order.get_market()),
+                           get_reducible_lots(state, order));
+}
+
+Rejection fit_closing_order(const BlockContext& block, Order& order, Slot replaced_slot, std::vector<Slot> slots,
+                            std::uint64_t reducible_lots) {
+  const State& state = block.state;
   std::erase(slots, replaced_slot);
-  const std::uint64_t reducible_lots = get_reducible_lots(state, order);
   std::uint64_t lots = reducible_lots;
   for (const Slot slot : slots)
     lots -= std::min(lots, get_competing_lots(state.orders.get_order(kNewestLayer, slot), order));

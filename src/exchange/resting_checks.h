@@ -13,6 +13,10 @@ namespace furrow::exchange {
 // Sets order.closing_lots, lowers a reduce-only order to the lots that earlier ones in the book leave, and returns a
 // reason if the order then may not rest. The order in `replaced_slot` does not count.
 [[nodiscard]] Rejection fit_resting_order(const BlockContext& block, Order& order, Slot replaced_slot);
+// The same for an order that needs lots of the position, if the account had the closing orders in `slots` and a
+// position of `reducible_lots`.
+[[nodiscard]] Rejection fit_closing_order(const BlockContext& block, Order& order, Slot replaced_slot,
+                                          std::vector<Slot> slots, std::uint64_t reducible_lots);
 
 // Returns the closing lots of the order in `slot` at a lower `quantity`, or nothing if it would be below the minimum
 // notional without closing the whole position.

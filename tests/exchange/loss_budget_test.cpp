@@ -283,6 +283,39 @@ TEST_F(LossBudgetTest, RestingStopLimitFillsItsExemptLotsWithoutBudgetAndRearmsT
   }
 }
 
+TEST_F(LossBudgetTest, FillOrKillReachesASmallRemainderBehindExemptLotsIfItIsTheWholePosition) {
+  SKIP_UNLESS_RULES_VERSION(6);
+  constexpr std::uint64_t kKeyLots = 50;
+  for (const std::uint64_t earlier_lots : {std::uint64_t{0}, kLots / 4}) {
+    for (const std::uint64_t unprotected_lots : {0, 1}) {
+      SCOPED_TRACE(fmt::format("earlier_lots={} unprotected_lots={}", earlier_lots, unprotected_lots));
+      start_with_trade_key();
+      execute_trade(0, 1);
+      execute_request(
+          0, {PlaceTriggerOrder{
+                 {0}, Side::sell, TriggerKind::stop_loss, {99'900}, {2}, Quantity{kLots + kKeyLots}, Price{99'800}}});
+      execute_request(1, {make_order(1, Side::sell, kMarkPrice, kLots)});
+      execute_as_trade_key(make_taker(Side::buy, kMarkPrice, kKeyLots));
+      add_request(1, {CancelAll{}});
+      set_oracle_price(99'900);
+      if (const std::uint64_t lots = earlier_lots + unprotected_lots; lots != 0) {
+        // An order of the trade key adds no exempt lots.
+        execute_request(1, {make_order(1, Side::sell, 99'700, kLots)});
+        ASSERT_EQ(count_filled_lots(execute_as_trade_key(make_taker(Side::buy, 99'700, lots))), lots);
+        execute_request(1, {CancelAll{}});
+      }
+      if (earlier_lots != 0) {
+        PlaceOrder earlier_order = make_order(3, Side::sell, 99'750, earlier_lots);
+        earlier_order.is_reduce_only = true;
+        execute_request(0, {earlier_order});
+      }
+      const std::uint64_t lots = earlier_lots + kLots + kKeyLots;
+      const PlaceOrder fill_or_kill = make_order(3, Side::buy, 99'800, lots, TimeInForce::fill_or_kill);
+      EXPECT_EQ(count_filled_lots(execute_request(1, {fill_or_kill})), unprotected_lots == 0 ? lots : 0);
+    }
+  }
+}
+
 TEST_F(LossBudgetTest, OwnerKeepsItsExemptLotsAfterSellingATradeKeysLots) {
   SKIP_UNLESS_RULES_VERSION(6);
   for (const bool is_maker : {false, true}) {

@@ -176,10 +176,12 @@ class Matching(Resting, LossBudget):
         market = copy(order.market)
         accounts: dict[int, Account] = {}
         match = start_trade(_copy_order(order, accounts, market))
+        visited_ids: set[int] = set()
 
         def iterate_makers() -> Iterator[Order]:
             for resting_order in self.iterate_makers(order.market, order.side, match.price):
                 maker = _copy_order(resting_order, accounts, market)
+                visited_ids.add(maker.id)
                 while maker.open_quantity:
                     yield maker
 
@@ -189,7 +191,8 @@ class Matching(Resting, LossBudget):
                 for party, fee_ppm in ((maker, match.maker_fee_ppm), (match.taker, match.taker_fee_ppm)):
                     self.charge_loss_budget(party, maker.price, lots, fee_ppm)
                     self.apply_fill(party, maker.price, lots, apply_rate(lots * maker.price, fee_ppm))
-            if reason or self.is_too_small(maker.price, maker.open_quantity):
+            is_small = self.is_too_small(maker.price, maker.open_quantity)
+            if reason or (is_small and self.fit_resting_order(copy(maker), None, visited_ids)):
                 maker.open_quantity = 0
         return match
 

@@ -1,5 +1,6 @@
 """What an account's position and equity allow its resting orders."""
 
+from collections.abc import Container
 from dataclasses import replace
 
 from .book import MAX_CLOSING_ORDER_COUNT, Book, describe_order
@@ -17,13 +18,14 @@ class Resting(Book):
             required < 2**63 and self.valuator.has_free_equity(account, required - released)
         )
 
-    def fit_resting_order(self, order: Order, old: Order | None) -> str | None:
+    def fit_resting_order(self, order: Order, old: Order | None, omitted_ids: Container[int] = ()) -> str | None:
         """Sets the closing lots or lowers the quantity. Returns the name of a RejectReason if it may not rest."""
         order.closing_lots = 0
         is_ordinary = not order.is_reduce_only and not self.is_too_small(order.price, order.open_quantity)
         if is_ordinary and self.can_reserve_margin(order, old, False):
             return None
-        others = [other for other in self.list_closing_orders(order.account, order.market) if other is not old]
+        others = self.list_closing_orders(order.account, order.market)
+        others = [other for other in others if other is not old and other.id not in omitted_ids]
         is_full, reducible = (
             len(others) >= MAX_CLOSING_ORDER_COUNT,
             order.account.get_reducible(order.market, order.side),
