@@ -230,10 +230,19 @@ void open_isolated_position(load::Cluster& cluster, const OrderArguments& parent
   std::ignore = attach_exits(cluster, arguments, order);
   const auto old_account = query_account(cluster, arguments);
   if (old_account && !old_account->positions.empty() && old_account->withdrawable_amount == 0) {
+    const auto is_reduced = [&](const exchange::PositionInfo& position) {
+      const exchange::SignedQuantity lots = order.side == exchange::Side::sell ? position.size : -position.size;
+      return position.market == order.market && std::cmp_less_equal(order.quantity.value, lots);
+    };
+    if (std::ranges::any_of(old_account->positions, is_reduced)) {  // A reduction needs no margin.
+      return execute_isolated_order(cluster, arguments, [&](exchange::Quantity& filled_quantity) {
+        execute_market_order(cluster, arguments, order, filled_quantity);
+      });
+    }
     fail_command(
         ExitCode::failure,
         make_error("the isolated position in market {} has no withdrawable amount, so the margin of a failed order "
-                   "could not return; close it, or first transfer collateral to subaccount {}",
+                   "could not return; reduce it, or first transfer collateral to subaccount {}",
                    order.market, exchange::kFirstIsolatedSubaccount + order.market.value));
   }
   submit_for_account(cluster, parent_arguments, exchange::Transfer{read_account_key(arguments.account), margin});

@@ -221,3 +221,22 @@ def test_failed_order_adds_no_margin_to_a_position_below_its_initial_margin(shar
     client.execute_actions(market.make_order("sell", "980", "1"), key=maker_key).raise_for_rejection()
     assert trader.run_calls(("buy", "1", "200")) == ""
     assert trader.fetch_subaccount()[0] == 2 * LOTS
+
+
+def test_position_below_its_initial_margin_is_reduced_without_a_transfer(shared_localnet, trader, client):
+    trader.market = 4 + CLIENT_NAMES.index(trader.client_name)
+    trader.subaccount_key = trader.key.as_subaccount(furrow.FIRST_ISOLATED_SUBACCOUNT + trader.market)
+    market = client.get_market(trader.market)
+    maker_key = furrow.load_key(shared_localnet.create_funded_key(f"buyer-{trader.market}", "10000"))
+    client.execute_actions(market.make_order("buy", "1000", "1"), key=maker_key).raise_for_rejection()
+    assert trader.run_calls(("sell", "1", "110")) == ""
+    publish_price(shared_localnet, client, market, "1020")
+    size_and_equity = trader.fetch_subaccount()
+    assert trader.run_calls(("buy", "0.5", "200")) != ""  # The book is empty.
+    client.execute_actions(market.make_order("sell", "1020", "2"), key=maker_key).raise_for_rejection()
+    assert trader.run_calls(("buy", "1.5", "200")) != ""  # A reversal needs margin.
+    assert trader.fetch_subaccount() == size_and_equity
+    assert trader.run_calls(("buy", "0.05", "200")) == ""
+    assert trader.fetch_subaccount() == (-0.95 * LOTS, pytest.approx(size_and_equity[1], abs=1))
+    assert trader.run_calls(("buy", "0.95", "200")) == ""
+    assert trader.fetch_subaccount() == (0, 0)

@@ -216,7 +216,7 @@ export class Client {
     const amount = this.collateral.parseDecimal(margin);
     const openPosition = () =>
       this.runIsolated(selector, (isolated, subaccount) =>
-        isolated.openPosition(side, amount, () => subaccount.executeMarketOrder(selector, side, quantity, options)),
+        isolated.openPosition(order, amount, () => subaccount.executeMarketOrder(selector, side, quantity, options)),
       );
     // One market's positions open in turn, so that no call takes another's margin as old.
     const call = (this.lastIsolatedOpenings.get(order.market) ?? Promise.resolve()).then(openPosition, openPosition);

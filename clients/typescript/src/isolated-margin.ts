@@ -3,7 +3,7 @@
  * chain does not order the requests of two accounts, so each step waits for the commit of the previous one.
  */
 
-import type { Action, Side } from "./encoding/records.js";
+import type { Action, PlaceOrder } from "./encoding/records.js";
 import { describeError, FurrowError, InvalidInputError } from "./errors.js";
 import { getMagnitude } from "./integers.js";
 import { checkResult, type MarketOrderResult } from "./market-orders.js";
@@ -41,15 +41,19 @@ export class IsolatedSubaccount {
   ) {}
 
   async openPosition(
-    side: Side,
+    { side, quantity }: PlaceOrder,
     margin: bigint,
     executeOrder: () => Promise<MarketOrderResult>,
   ): Promise<MarketOrderResult> {
     const account = await this.subaccount.fetchAccount();
     if (account?.positions.length && account.withdrawableAmount === 0n) {
+      const size = account.positions.find((position) => position.market === this.market)?.size ?? 0n;
+      // A reduction needs no margin.
+      if (quantity <= (side === "sell" ? size : -size))
+        return this.finishOrder(await this.returnMarginOnFailure(0n, executeOrder));
       throw new InvalidInputError(
         `the isolated position in market ${this.market} has no withdrawable amount, so the margin of a failed order ` +
-          `could not return; close it, or first transfer collateral to subaccount ${FIRST_ISOLATED_SUBACCOUNT + this.market}`,
+          `could not return; reduce it, or first transfer collateral to subaccount ${FIRST_ISOLATED_SUBACCOUNT + this.market}`,
       );
     }
     checkResult(await this.parent.executeActions({ type: "transfer", recipient: this.subaccount.key, amount: margin }));

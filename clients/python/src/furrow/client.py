@@ -257,7 +257,7 @@ class Client:
         if exits:
             attach_exits(order, *exits)
         return await subaccount.open_position(
-            side,
+            order,
             self.collateral.to_units(margin),
             lambda subaccount_key: self.execute_market_order(
                 index, side, quantity, max_slippage=max_slippage, exits=exits, key=subaccount_key

@@ -7,7 +7,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import TYPE_CHECKING
 
-from furrow.actions import Side, Transfer
+from furrow.actions import PlaceOrder, Transfer
 from furrow.errors import FurrowError, InvalidInputError
 from furrow.keys import Key
 from furrow.market_orders import MarketOrderResult
@@ -61,16 +61,24 @@ class IsolatedSubaccount:
         self._key = parent.as_subaccount(FIRST_ISOLATED_SUBACCOUNT + market)
 
     async def open_position(
-        self, side: Side, margin: int, execute_order: Callable[[Key], Awaitable[MarketOrderResult]]
+        self, order: PlaceOrder, margin: int, execute_order: Callable[[Key], Awaitable[MarketOrderResult]]
     ) -> MarketOrderResult:
         async with self._opening_lock:
             if self._last_transfer:  # That of an interrupted call can still be in flight.
                 await asyncio.wait([self._last_transfer])
             account = await self._fetch_account(self._account_key)
+            sign = 1 if order.side == "buy" else -1
             if account and account.positions and account.withdrawable_amount == 0:
+                if order.quantity <= -sign * self._get_size(account):  # A reduction needs no margin.
+                    try:
+                        result = await execute_order(self._key)
+                    except FurrowError as error:
+                        await self._return_margin_after_failure(error)
+                        raise
+                    return await self._finish_order(result)
                 raise InvalidInputError(
                     f"the isolated position in market {self._market} has no withdrawable amount, so the margin of a "
-                    f"failed order could not return; close it, or first transfer collateral to subaccount "
+                    f"failed order could not return; reduce it, or first transfer collateral to subaccount "
                     f"{FIRST_ISOLATED_SUBACCOUNT + self._market}"
                 )
             transfer = Transfer(self._account_key, margin)
@@ -85,7 +93,7 @@ class IsolatedSubaccount:
                 raise
             if not (account and account.positions):
                 return await self._finish_order(result)
-            return await self._finish_order(result, margin, result.filled_quantity * (1 if side == "buy" else -1))
+            return await self._finish_order(result, margin, sign * result.filled_quantity)
 
     async def close_position(self, max_slippage: Number) -> MarketOrderResult | None:
         if not await self._fetch_account(self._account_key):
@@ -101,6 +109,9 @@ class IsolatedSubaccount:
             return await self._finish_order(result)
         await self._return_margin()
         return None
+
+    def _get_size(self, account: Account) -> int:
+        return sum(position.size for position in account.positions if position.market == self._market)
 
     async def _return_old_margin(self, amount: int, new_margin: int) -> None:
         """A stop-loss, a liquidation or an interrupted call has left `amount`, unless another program now uses it."""
@@ -126,7 +137,7 @@ class IsolatedSubaccount:
         """Returns all if no position remains. Otherwise an order has brought `margin`, and filled `filled_size`."""
         if not (account := await self._fetch_account(self._account_key)):
             return
-        size = sum(position.size for position in account.positions if position.market == self._market)
+        size = self._get_size(account)
         if not account.positions:
             await self._transfer_to_parent(account.withdrawable_amount)
         elif size * filled_size <= 0:  # The order added nothing to the position.
