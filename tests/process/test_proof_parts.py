@@ -25,8 +25,46 @@ def reader(shared_localnet, tmp_path_factory):
     return AccountReader(shared_localnet, key_file, build_typescript_library(tmp_path_factory.mktemp("typescript")))
 
 
+class CachingProxy(ByteProxy):
+    """Serves proofs from `cache`, so that the node's load does not delay a part."""
+
+    def __init__(self, cache, delay_query):
+        super().__init__(lambda request: asyncio.sleep(0))
+        self.cache, self.delay_query = cache, delay_query
+
+    async def handle_query(self, request):
+        if "/proofs/" not in request.path:
+            return await super().handle_query(request)
+        await self.delay_query(request)
+        if (response := self.cache.get(request.path_qs)) is None or response.status != 200:
+            response = self.cache[request.path_qs] = await super().handle_query(request)
+        return web.Response(body=response.body, status=response.status, content_type=response.content_type)
+
+
+@pytest.fixture
+def cache(reader, client_name):
+    responses = {}
+    assert reader.read_height(client_name, CachingProxy(responses, lambda request: asyncio.sleep(0))) is not None
+    return responses
+
+
 @pytest.mark.parametrize("client_name", CLIENT_NAMES)
-def test_further_parts_share_one_round_trip(reader, client_name):
+def test_further_parts_are_sequential_after_a_slow_first_part(reader, client_name, cache):
+    pending_counts, pending_requests = [], []
+
+    async def delay_parts(request):
+        pending_requests.append(request.path_qs)
+        pending_counts.append(len(pending_requests))
+        await asyncio.sleep(0.3 if "known_height" in request.query else 2.6)
+        pending_requests.remove(request.path_qs)
+
+    assert reader.read_height(client_name, CachingProxy(cache, delay_parts)) is not None
+    assert len(pending_counts) >= PART_COUNT
+    assert max(pending_counts) == 1
+
+
+@pytest.mark.parametrize("client_name", CLIENT_NAMES)
+def test_further_parts_share_one_round_trip(reader, client_name, cache):
     last_part_requested = asyncio.Event()
 
     async def hold_parts(request):
@@ -36,7 +74,7 @@ def test_further_parts_share_one_round_trip(reader, client_name):
         elif part_index > 0:
             await last_part_requested.wait()
 
-    assert reader.read_height(client_name, ByteProxy(hold_parts)) is not None
+    assert reader.read_height(client_name, CachingProxy(cache, hold_parts)) is not None
     assert last_part_requested.is_set()
 
 

@@ -21,12 +21,17 @@ constexpr std::string_view kLatestParameters = "latest=true&allow_stalled=true";
 constexpr Duration kFurtherPartsTimeout = std::chrono::minutes{2};
 
 // Downloads the further parts of a proof ahead of their use. With a round trip for each, a large account's proof would
-// be too old when it is complete.
+// be too old when it is complete. Concurrent parts share the link, so `first_part_duration` limits their count.
 class PartDownloads {
  public:
-  PartDownloads(const Endpoint& endpoint, std::string target, const std::stop_token& stop_token)
+  PartDownloads(const Endpoint& endpoint, std::string target, Duration first_part_duration,
+                const std::stop_token& stop_token)
       : endpoint_{endpoint},
         target_{std::move(target)},
+        concurrency_{
+            static_cast<std::size_t>(kMaxConcurrentPartsDuration /
+                                     std::clamp(first_part_duration, kMaxConcurrentPartsDuration / kMaxConcurrentParts,
+                                                kMaxConcurrentPartsDuration))},
         stop_callback_{stop_token, [this] { stop_source_.request_stop(); }} {}
   PartDownloads(const PartDownloads&) = delete;
   PartDownloads& operator=(const PartDownloads&) = delete;
@@ -34,7 +39,7 @@ class PartDownloads {
 
   // `index` is below `part_count`, and grows by one with each call.
   [[nodiscard]] Result<json::Value> take_part(std::size_t index, std::size_t part_count) {
-    while (documents_.size() < std::min(kMaxConcurrentParts, part_count - index)) {
+    while (documents_.size() < std::min(concurrency_, part_count - index)) {
       const std::string target = fmt::format("{}&part_index={}", target_, index + documents_.size());
       documents_.push_back(std::async(std::launch::async, [this, target] {
         return fetch_json(endpoint_, target, kDefaultHttpTimeout, kDefaultLookupTimeout, stop_source_.get_token());
@@ -46,10 +51,13 @@ class PartDownloads {
   }
 
  private:
-  static constexpr std::size_t kMaxConcurrentParts = 16;
+  static constexpr int kMaxConcurrentParts = 16;
+  // A node drops a proof after 10 s without a request for it.
+  static constexpr Duration kMaxConcurrentPartsDuration = std::chrono::seconds{5};
 
   const Endpoint& endpoint_;
   std::string target_;
+  std::size_t concurrency_;
   std::stop_source stop_source_;
   std::stop_callback<std::function<void()>> stop_callback_;
   std::deque<std::future<Result<json::Value>>> documents_;  // Their destructors wait, so they are the last member.
@@ -165,7 +173,9 @@ class ProofQuery {
   [[nodiscard]] Response download_answer(const Endpoint& endpoint, const std::stop_token& stop_token) {
     std::string target = path_ + std::string{kLatestParameters};
     if (min_height_ != Height{}) target += fmt::format("&min_height={}", min_height_);
+    const MonotonicTime start_time = read_monotonic_time();
     const auto document = find_json(endpoint, target, kDefaultHttpTimeout, kDefaultLookupTimeout, stop_token);
+    const Duration first_part_duration = read_monotonic_time() - start_time;
     if (!document) return QueryError{unavailable, document.error().message};
     if (!*document) {
       if (std::holds_alternative<exchange::OrderQuery>(query_) ||
@@ -181,7 +191,7 @@ class ProofQuery {
     if (const auto support = check_rules_support(version, get_max_rules_version()); !support)
       return QueryError{unsupported_rules, support.error().message};
     if (download) {
-      auto answer = finish_download(*download, stop_token);
+      auto answer = finish_download(*download, first_part_duration, stop_token);
       if (!answer) return answer.error();
       return advance_orders({endpoint, download->header, *std::move(answer)}, stop_token);
     }
@@ -211,9 +221,11 @@ class ProofQuery {
   }
 
   [[nodiscard]] Result<exchange::StateAnswer, QueryError> finish_download(Download& download,
+                                                                          Duration first_part_duration,
                                                                           const std::stop_token& stop_token) const {
     auto& [endpoint, header, verifier] = download;
-    PartDownloads downloads{endpoint, fmt::format("{}known_height={}", path_, header.height), stop_token};
+    PartDownloads downloads{endpoint, fmt::format("{}known_height={}", path_, header.height), first_part_duration,
+                            stop_token};
     for (const MonotonicTime deadline = read_monotonic_time() + kFurtherPartsTimeout; !verifier.is_complete();) {
       const std::uint32_t index = verifier.get_next_part_index();
       const auto document = downloads.take_part(index, verifier.get_part_count());

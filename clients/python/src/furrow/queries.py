@@ -25,6 +25,8 @@ from furrow.transport import StaleAnswerError, Transport, get_max_commit_age_ms
 MAX_CONCURRENT_REQUESTS = 256
 # Of one proof. With a round trip for each part, a large account's would be too old when it is complete.
 MAX_CONCURRENT_PARTS = 16
+# Concurrent parts share the link, and a node drops a proof after 10 s without a request for it.
+MAX_CONCURRENT_PARTS_DURATION_S = 5.0
 # After this long, a query mostly waits for endpoints, and no longer delays the start of another.
 MAX_CAPACITY_HOLD_S = 2.0
 # Besides a block interval, a node needs this long for the next copy of a book, or to poll its peers for their height.
@@ -203,8 +205,10 @@ class QueryRunner:
 
         start_time = time.monotonic()
         frame = await fetch_part(**(_LATEST_PARAMETERS if is_latest else {}), min_height=min_height)
+        duration_s = time.monotonic() - start_time
+        concurrency = max(1, int(min(MAX_CONCURRENT_PARTS, MAX_CONCURRENT_PARTS_DURATION_S / max(duration_s, 0.001))))
         if not is_latest and not isinstance(query, records.BookQuery):
-            self.transport.ranking.record_round_trip(endpoint, time.monotonic() - start_time)
+            self.transport.ranking.record_round_trip(endpoint, duration_s)
         if not self.verifier.is_enabled:  # Only the certificate shows which epoch's parameters value the state.
             await self.transport.epoch_downloader.prepare_certificates(endpoint, [frame.finality.certificate])
         assembler = StateAssembler(self.verifier)
@@ -212,7 +216,7 @@ class QueryRunner:
         try:
             with self.transport.track_download(endpoint):
                 while (state := assembler.add_part(frame)) is None:
-                    end_index = min(assembler.part_count + MAX_CONCURRENT_PARTS, frame.proof.part_count)
+                    end_index = min(assembler.part_count + concurrency, frame.proof.part_count)
                     downloads.extend(
                         asyncio.create_task(fetch_part(known_height=assembler.height, part_index=index))
                         for index in range(assembler.part_count + len(downloads), end_index)

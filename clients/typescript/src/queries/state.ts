@@ -12,6 +12,8 @@ import { ProvenState } from "../state/proven-state.js";
 const MAX_PART_COUNT = 8192;
 /** With a round trip for each part, a large account's proof would be too old when it is complete. */
 const MAX_CONCURRENT_PARTS = 16;
+/** Concurrent parts share the link, and a node drops a proof after 10 s without a request for it. */
+const MAX_CONCURRENT_PARTS_DURATION_MS = 5000;
 
 export type Query = AccountQuery | BookQuery | MarketQuery | TotalsQuery;
 
@@ -44,12 +46,13 @@ export async function fetchStateFrom(
 ): Promise<ProvenState> {
   const startMs = Date.now();
   const frame = await fetchFrame(url, query, parameters, signal);
+  const firstPartDurationMs = Date.now() - startMs;
   let state = await ProvenState.verifyFrame(endpoints.verifier, frame, url);
   let content = query.type === "book" ? state.readBook(query.market) : state.block;
   endpoints.checkFreshness(content, startMs, parameters.min_height);
   const { partCount } = frame.proof;
   if (partCount > MAX_PART_COUNT) throw new ProofError(`partCount ${partCount} exceeds ${MAX_PART_COUNT}`);
-  if (partCount > 1) await addFurtherParts(state, url, query, partCount, signal);
+  if (partCount > 1) await addFurtherParts(state, url, query, partCount, firstPartDurationMs, signal);
   // Many orders take long to download. They are still current if the account has had no event since.
   if (query.type === "account" && query.includeOrders && !endpoints.isCurrent(content, Date.now())) {
     const laterParameters = { min_height: content.height, latest: false };
@@ -68,7 +71,18 @@ export async function fetchStateFrom(
   return state;
 }
 
-async function addFurtherParts(state: ProvenState, url: string, query: Query, partCount: number, signal: AbortSignal) {
+async function addFurtherParts(
+  state: ProvenState,
+  url: string,
+  query: Query,
+  partCount: number,
+  firstPartDurationMs: number,
+  signal: AbortSignal,
+) {
+  const concurrency = Math.max(
+    1,
+    Math.min(MAX_CONCURRENT_PARTS, Math.floor(MAX_CONCURRENT_PARTS_DURATION_MS / firstPartDurationMs)),
+  );
   const controller = createChildController(signal);
   const chunkListener = chunkListeners.get(signal);
   if (chunkListener) chunkListeners.set(controller.signal, chunkListener);
@@ -80,7 +94,7 @@ async function addFurtherParts(state: ProvenState, url: string, query: Query, pa
     }
   };
   try {
-    await Promise.all(Array.from({ length: MAX_CONCURRENT_PARTS }, downloadParts));
+    await Promise.all(Array.from({ length: concurrency }, downloadParts));
   } finally {
     controller.abort();
   }
