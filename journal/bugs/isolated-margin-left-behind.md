@@ -21,10 +21,15 @@ The first attempt read the subaccount only after the transfer, and ran closes in
 `failed_isolated_order_tops_up_losing_position` then lost 240 with a margin of 110: each failed order refilled the position to its initial margin, because the chain lets only the withdrawable amount leave.
 An opening call is now refused, before any transfer, if the position has no withdrawable amount. The transfer and the order cannot be one request, because two accounts sign them.
 
+That refusal ignored the side, so `isolated_position_refuses_reduction` could not sell half of a losing position. An order that only reduces such a position now executes without a transfer.
+
+Awaiting an interrupted transfer was incomplete: in `interrupted_isolated_transfer_stays`, a close did not wait for it, and with an existing position it stayed as margin.
+A Python call that is cancelled before it sends its order now starts a task that returns its margin. The next opening call waits for that task, and a close does so only after its order. The other two clients' calls cannot be cancelled.
+
 ## Tests
 
 `tests/process/test_isolated_margin.py`, for all three clients.
 
 ## Cost
 
-An opening call makes two more queries, or three after a stop-loss. A position below its initial margin needs a transfer of its own before it can grow. If the price takes it there during a failing call, that shortfall still stays. Another program's margin still counts as old if it stays without a position throughout this call's transfer, and that program's order is then rejected.
+An opening call makes two more queries, or three after a stop-loss. A position below its initial margin needs a transfer of its own before it can grow. If the price takes it there during a failing call, that shortfall still stays. So does an interrupted call's margin, until the close, if its program ends or its return fails. Another program's margin still counts as old if it stays without a position throughout this call's transfer, and that program's order is then rejected.

@@ -197,6 +197,30 @@ def test_repeated_call_holds_no_margin_of_an_interrupted_transfer(shared_localne
     assert run_with_proxies(shared_localnet, key, [proxy], open_twice).equity / DOLLAR == pytest.approx(200, abs=2)
 
 
+@pytest.mark.parametrize(
+    ("has_position", "next_call", "expected_equity"), [(True, "open", 400), (True, "close", 0), (False, "close", 0)]
+)
+def test_interrupted_transfer_returns(shared_localnet, client, key, has_position, next_call, expected_equity):
+    proxy, subaccount_key = TransferHoldingProxy(), key.as_subaccount(furrow.FIRST_ISOLATED_SUBACCOUNT).owner
+    if has_position:
+        shared_localnet.wait_until_ready(client.open_isolated_position(0, "buy", "1", margin="200").result.height)
+
+    async def interrupt_call(client):
+        first_call = asyncio.create_task(client.open_isolated_position(0, "buy", "1", margin="200"))
+        await proxy.has_request.wait()
+        first_call.cancel()
+        asyncio.get_running_loop().call_later(0.5, proxy.is_released.set)
+        if next_call == "open":
+            await client.open_isolated_position(0, "buy", "1", margin="200")
+        else:
+            await client.close_isolated_position(0)
+        await client.execute_actions(furrow.CancelAll())  # It follows the interrupted transfer.
+        return await client.fetch_account(subaccount_key)
+
+    account = run_with_proxies(shared_localnet, key, [proxy], interrupt_call)
+    assert account.equity / DOLLAR == pytest.approx(expected_equity, abs=4)
+
+
 def publish_price(localnet, client, market, price):
     prices = furrow.UpdateOraclePrices(time.time_ns() // 10**6, [market.make_oracle_price(price)])
     for key_file in localnet.description["oracle_key_files"]:

@@ -8,7 +8,7 @@ from os import PathLike
 from typing import Self
 
 from furrow import blocks, market_data
-from furrow.actions import Action, ExitOrder, Side
+from furrow.actions import Action, ExitOrder, PlaceOrder, Side
 from furrow.book import Book, fetch_book, make_book_subscription
 from furrow.endpoints import parse_endpoints
 from furrow.errors import ClientClosedError, InvalidInputError, check_type
@@ -210,10 +210,15 @@ class Client:
         `exits` are a stop-loss and a take-profit for the filled quantity.
         """
         index = self._resolve_market_index(market)
+        order, action = await self._prepare_market_order(index, side, quantity, max_slippage, exits)
+        return summarize_market_order(order, await self.execute_actions(action, key=key))
+
+    async def _prepare_market_order(
+        self, index: int, side: Side, quantity: Number, max_slippage: Number, exits: Sequence[ExitOrder]
+    ) -> tuple[PlaceOrder, Action]:
         lots = self.get_market(index).quantity.to_units(quantity)
         order = make_market_order(index, side, lots, (await self.fetch_market(index)).mark_price, max_slippage)
-        action: Action = attach_exits(order, *exits) if exits else order
-        return summarize_market_order(order, await self.execute_actions(action, key=key))
+        return order, attach_exits(order, *exits) if exits else order
 
     async def close_position(
         self, market: Market | str | int, *, max_slippage: Number = DEFAULT_MAX_SLIPPAGE, key: Key | None = None
@@ -259,9 +264,7 @@ class Client:
         return await subaccount.open_position(
             order,
             self.collateral.to_units(margin),
-            lambda subaccount_key: self.execute_market_order(
-                index, side, quantity, max_slippage=max_slippage, exits=exits, key=subaccount_key
-            ),
+            lambda: self._prepare_market_order(index, side, quantity, max_slippage, exits),
         )
 
     async def close_isolated_position(

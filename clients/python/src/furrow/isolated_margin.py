@@ -5,12 +5,13 @@ The chain does not order the requests of two accounts, so each step waits for th
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import TYPE_CHECKING
 
-from furrow.actions import PlaceOrder, Transfer
+from furrow.actions import Action, PlaceOrder, Transfer
 from furrow.errors import FurrowError, InvalidInputError
 from furrow.keys import Key
-from furrow.market_orders import MarketOrderResult
+from furrow.market_orders import MarketOrderResult, summarize_market_order
 from furrow.query_results import Account
 from furrow.request_errors import OutcomeUnknownError
 from furrow.results import Result
@@ -22,6 +23,8 @@ if TYPE_CHECKING:
 
 # Returns the latest state of the account with this key.
 AccountFetcher = Callable[[bytes], Awaitable[Account | None]]
+# Returns a market order at the current mark price, and the action that places it with its exits.
+OrderPreparer = Callable[[], Awaitable[tuple[PlaceOrder, Action]]]
 
 
 async def check_no_isolated_position(client: "Client", parent: Account, market: int) -> None:
@@ -56,41 +59,41 @@ class IsolatedSubaccount:
         self._market = market
         self._fetch_account = fetch_account
         self._opening_lock = asyncio.Lock()
-        self._last_transfer: asyncio.Task[Result] | None = None
+        self._refund: asyncio.Task[None] | None = None
         self._account_key = derive_subaccount_key(parent.public_key, FIRST_ISOLATED_SUBACCOUNT + market)
         self._key = parent.as_subaccount(FIRST_ISOLATED_SUBACCOUNT + market)
 
-    async def open_position(
-        self, order: PlaceOrder, margin: int, execute_order: Callable[[Key], Awaitable[MarketOrderResult]]
-    ) -> MarketOrderResult:
+    async def open_position(self, order: PlaceOrder, margin: int, prepare_order: OrderPreparer) -> MarketOrderResult:
         async with self._opening_lock:
-            if self._last_transfer:  # That of an interrupted call can still be in flight.
-                await asyncio.wait([self._last_transfer])
+            await self._wait_for_refund()
             account = await self._fetch_account(self._account_key)
             sign = 1 if order.side == "buy" else -1
             if account and account.positions and account.withdrawable_amount == 0:
-                if order.quantity <= -sign * self._get_size(account):  # A reduction needs no margin.
-                    try:
-                        result = await execute_order(self._key)
-                    except FurrowError as error:
-                        await self._return_margin_after_failure(error)
-                        raise
-                    return await self._finish_order(result)
-                raise InvalidInputError(
-                    f"the isolated position in market {self._market} has no withdrawable amount, so the margin of a "
-                    f"failed order could not return; reduce it, or first transfer collateral to subaccount "
-                    f"{FIRST_ISOLATED_SUBACCOUNT + self._market}"
-                )
-            transfer = Transfer(self._account_key, margin)
-            self._last_transfer = asyncio.create_task(self._client.execute_actions(transfer, key=self._parent))
-            (await asyncio.shield(self._last_transfer)).raise_for_rejection()
+                if order.quantity > -sign * self._get_size(account):
+                    raise InvalidInputError(
+                        f"the isolated position in market {self._market} has no withdrawable amount, so the margin of "
+                        f"a failed order could not return; reduce it, or first transfer collateral to subaccount "
+                        f"{FIRST_ISOLATED_SUBACCOUNT + self._market}"
+                    )
+                return await self._finish_order(await self._execute_order(await prepare_order()))  # It needs no margin.
+            action = Transfer(self._account_key, margin)
+            transfer = asyncio.create_task(self._client.execute_actions(action, key=self._parent))
+            try:
+                (await asyncio.shield(transfer)).raise_for_rejection()
+            except asyncio.CancelledError:
+                self._refund = asyncio.create_task(self._refund_transfer(transfer, margin))
+                raise
             try:
                 if account and not account.positions:
                     await self._return_old_margin(account.withdrawable_amount, margin)
-                result = await execute_order(self._key)
-            except FurrowError as error:
-                await self._return_margin_after_failure(error, 0 if isinstance(error, OutcomeUnknownError) else margin)
+                prepared_order = await prepare_order()
+            except asyncio.CancelledError:
+                self._refund = asyncio.create_task(self._refund_transfer(transfer, margin))
                 raise
+            except FurrowError as error:
+                await self._return_margin_after_failure(error, margin)
+                raise
+            result = await self._execute_order(prepared_order, margin)
             if not (account and account.positions):
                 return await self._finish_order(result)
             return await self._finish_order(result, margin, sign * result.filled_quantity)
@@ -99,6 +102,8 @@ class IsolatedSubaccount:
         if not await self._fetch_account(self._account_key):
             if not await self._fetch_account(self._parent.public_key):
                 raise InvalidInputError(f"key {self._parent.public_key.hex()} has no account")
+            if self._refund:  # Its transfer can have created the subaccount since.
+                await self._return_margin()
             return None
         try:
             result = await self._client.close_position(self._market, max_slippage=max_slippage, key=self._key)
@@ -109,6 +114,24 @@ class IsolatedSubaccount:
             return await self._finish_order(result)
         await self._return_margin()
         return None
+
+    async def _execute_order(self, prepared_order: tuple[PlaceOrder, Action], margin: int = 0) -> MarketOrderResult:
+        order, action = prepared_order
+        try:
+            return summarize_market_order(order, await self._client.execute_actions(action, key=self._key))
+        except FurrowError as error:
+            await self._return_margin_after_failure(error, 0 if isinstance(error, OutcomeUnknownError) else margin)
+            raise
+
+    async def _refund_transfer(self, transfer: Awaitable[Result], margin: int) -> None:
+        """Returns the margin of a call that was cancelled before it sent its order."""
+        with suppress(FurrowError):  # `close_position` returns what remains.
+            (await transfer).raise_for_rejection()
+            await self._return_margin(margin)
+
+    async def _wait_for_refund(self) -> None:
+        if self._refund and self._refund is not asyncio.current_task():
+            await asyncio.wait([self._refund])
 
     def _get_size(self, account: Account) -> int:
         return sum(position.size for position in account.positions if position.market == self._market)
@@ -135,6 +158,7 @@ class IsolatedSubaccount:
 
     async def _return_margin(self, margin: int = 0, filled_size: int = 0) -> None:
         """Returns all if no position remains. Otherwise an order has brought `margin`, and filled `filled_size`."""
+        await self._wait_for_refund()
         if not (account := await self._fetch_account(self._account_key)):
             return
         size = self._get_size(account)
