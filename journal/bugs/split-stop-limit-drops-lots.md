@@ -19,6 +19,7 @@ the budget and the prediction of a fill-or-kill order still see one kind of lot 
 
 A resting remainder that exceeds the budget is cancelled like any maker, and is now armed again like a taker's. That also keeps a trade key's own stop-limit, which had the same flaw.
 The ccxt class joins such an order with its successor. It first missed the fills since the firing, because the trigger history has only those of that moment; `ccxt-orders.test.js` showed that.
+It also kept "no successor" from a scan while the order rested, so `ccxt_reports_rearmed_stop_limit_as_cancelled` got one id as both cancelled and open. A row that the budget has cancelled now discards that entry, at the cost of one scan for each listing of such a row without a successor.
 
 | Option | Verdict |
 |---|---|

@@ -135,6 +135,9 @@ export async function convertFiredOrder(
   trigger: TriggerOrderInfo,
 ): Promise<ccxt.Order[]> {
   const { converter, orders: cache } = context;
+  // The loss budget arms a resting order again when it cancels it, which can be after the scan that found no successor.
+  if (order.cancelReason === "trade_key_loss_limit" && cache.nextTriggers.get(trigger.triggerId) === null)
+    cache.nextTriggers.delete(trigger.triggerId);
   const findLastTrigger = () => {
     let [last, hasLaterRow] = [trigger, false];
     for (let next; (next = cache.nextTriggers.get(last.triggerId)); last = next)

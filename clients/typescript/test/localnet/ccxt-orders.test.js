@@ -100,8 +100,15 @@ test("a stop-limit that rests until the loss budget cancels it is one order", as
   await publishPrice(context, 7, 995);
   while ((await exchange.fetchOpenOrders(symbol, undefined, undefined, { trigger: false })).length === 0)
     await exchange.sleep(50);
+  const monitor = openExchange(context, { privateKey: exchange.privateKey });
+  await monitor.fetchOrders(symbol);
   await maker.createLimitBuyOrder(symbol, 3, 990);
-  while ((await exchange.fetchPositions())[0].contracts > 2) await exchange.sleep(50);
+  for (const instance of [exchange, monitor])
+    while ((await instance.fetchPositions())[0].contracts > 2) await instance.sleep(50);
+  assert.deepEqual(
+    (await monitor.fetchOrders(symbol)).filter(({ id }) => id === "7").map(({ status }) => status),
+    ["open"],
+  );
   const restarted = openExchange(context, { privateKey: exchange.privateKey });
   assertMembers(await restarted.fetchOrder("7"), { status: "open", amount: 3, filled: 1, remaining: 2 });
   assert.equal((await restarted.fetchOrders(symbol)).filter(({ id }) => id === "7").length, 1);
