@@ -31,6 +31,8 @@ A third review, now in `ccxt-cancels.test.js` and `ccxt-conventions.test.js`, fo
 That left the symbol ignored whenever the lookup took over 1 s. Now a late or failed lookup lets the cancel proceed only if this instance's last result or proof showed the order in that market. A rejected duplicate is neither.
 Any other cancel waits for the lookup, and fails with it: the error says that a cancel without a symbol needs none. `ccxt-cancels.test.js` had asserted that such a cancel is sent unchecked.
 
+That lookup still believed one endpoint's unverified status, so a false `not_found` permitted the cancel in `ccxt_false_status_permits_cancel_in_other_market`. An order that the instance has not seen in that market is now checked against the proven open orders alone.
+
 ## Tests
 
 `clients/typescript/test/localnet/ccxt-conventions.test.js`, `ccxt-cancels.test.js`, and the last test of `test/unit/ccxt-paging.test.js`.
@@ -38,5 +40,6 @@ Any other cancel waits for the lookup, and fails with it: the error says that a 
 ## Cost
 
 A cancel with a symbol and an id that the instance has not generated waits for one query, or two for a trigger order. If they stall, it waits 1 s by default for an order that it has seen in that market, and otherwise fails with them.
+For an order that it has not seen, it downloads all open orders, which it has then seen.
 No action names both a market and an id, so another program that reuses the id in another market after the last check still loses that order.
 Each cache holds up to 100,000 orders.

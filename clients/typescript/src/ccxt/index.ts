@@ -101,16 +101,25 @@ async function cancelByClientOrderId(context: Context, clientOrderId: bigint, is
   }
 }
 
-/** True only with a proof. The unverified status avoids the download of all open orders for a correct `market`. */
-async function isOpenInOtherMarket(context: Context, clientOrderId: bigint, market: Market): Promise<boolean> {
+/** True only with a proof. With `isKnownInMarket`, the unverified status avoids the download of all open orders. */
+async function isOpenInOtherMarket(
+  context: Context,
+  clientOrderId: bigint,
+  market: Market,
+  isKnownInMarket: boolean,
+): Promise<boolean> {
+  const isInOtherMarket = (order: { clientOrderId: bigint; market: number }) =>
+    order.clientOrderId === clientOrderId && order.market !== market.index;
+  if (!isKnownInMarket) {
+    const { orders, triggerOrders } = await fetchOpenOrders(context);
+    return [...orders, ...triggerOrders].some(isInOtherMarket);
+  }
   const status = await fetchPlacedOrderStatus(context, clientOrderId).catch((error: unknown) => {
     // An open order has a status, so only the absence of one needs the history.
     if (error instanceof HistoryUnavailableError) return null;
     throw error;
   });
   if (status?.status === "open" && status.market === market.index) return false;
-  const isInOtherMarket = (order: { clientOrderId: bigint; market: number }) =>
-    order.clientOrderId === clientOrderId && order.market !== market.index;
   if ((await context.fetchOwnAccount()).triggerOrders.some(isInOtherMarket)) return true;
   return status?.status === "open" && (await context.client.fetchOpenOrders()).orders.some(isInOtherMarket);
 }
@@ -121,8 +130,8 @@ async function isOpenInOtherMarket(context: Context, clientOrderId: bigint, mark
  */
 async function checkCancelMarket(context: Context, clientOrderId: bigint, market: Market): Promise<void> {
   if (context.orders.marketsByRandomId.get(clientOrderId) === market.index) return;
-  const lookups = [isOpenInOtherMarket(context, clientOrderId, market)];
   const isKnownInMarket = context.orders.provenMarkets.get(clientOrderId) === market.index;
+  const lookups = [isOpenInOtherMarket(context, clientOrderId, market, isKnownInMarket)];
   const { failoverTimeoutMs } = context.client.endpoints.settings;
   const timeoutMs = Math.min(failoverTimeoutMs, context.timeoutMs) / CANCEL_LOOKUP_TIMEOUT_DIVISOR;
   let timer: ReturnType<typeof setTimeout> | undefined;

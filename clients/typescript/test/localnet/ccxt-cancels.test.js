@@ -75,11 +75,31 @@ test("a slow lookup does not permit a cancel in another market", async (context)
   exchange.options.settings = { ...options.settings, failoverTimeoutMs: 3000 };
   const fetchAtOnce = fetch;
   context.mock.method(globalThis, "fetch", async (url, init) => {
-    if (/\/orders\/\d/.test(url)) await setTimeout(1100);
+    if (/\/orders\/\d|include_orders=true/.test(url)) await setTimeout(1100);
     return fetchAtOnce(url, init);
   });
   await Promise.all(["7", "8"].map((id) => assert.rejects(exchange.cancelOrder(id, OTHER_SYMBOL), ccxt.InvalidOrder)));
   assert.equal((await other.fetchOpenOrders()).length, 2);
+});
+
+test("a false status does not permit a cancel in another market", async (context) => {
+  const other = await openFundedExchange(context);
+  await other.createLimitBuyOrder(SYMBOL, 1, 900, { clientOrderId: 7 });
+  const fetchOriginal = fetch;
+  const mock = context.mock.method(globalThis, "fetch");
+  for (const replaceStatus of [
+    () => Response.json({ code: "not_found", message: "" }, { status: 404 }),
+    async (response) => Response.json({ ...(await response.json()), market: 1 }),
+  ]) {
+    mock.mock.mockImplementation(async (url, init) => {
+      const response = await fetchOriginal(url, init);
+      return url.includes("/orders/7") ? replaceStatus(response) : response;
+    });
+    const exchange = openExchange(context, { privateKey: other.privateKey });
+    await assert.rejects(exchange.cancelOrder("7", OTHER_SYMBOL), ccxt.InvalidOrder);
+  }
+  const exchange = openExchange(context, { privateKey: other.privateKey });
+  assertMembers(await exchange.cancelOrder("7", SYMBOL), { status: "canceled" });
 });
 
 test("a rejected duplicate id does not permit a cancel in its market", async (context) => {
