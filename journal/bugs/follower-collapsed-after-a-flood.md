@@ -16,6 +16,9 @@ so the backlog from before the first late answer causes no failover either. `For
 | Higher ranks may exceed the window by 64 KiB | 9 of the trader's 150 orders were refused while the first backlog drained |
 | **Each higher rank may have 64 KiB of its own** | Chosen |
 
+The first version counted the distance as a queue. `distant_follower_refuses_steady_load` found that a follower with a round trip of 560 ms refused 55% of 100 orders a second, because each round trip shrank the window.
+The limit is now at least the unloaded round trip plus 250 ms. That round trip is the shortest answer time since the last small forwarding that waited for no other (`ForwardingWindowTest`).
+
 ## Cost
 
 A delay of 500 ms counts against the upstream in the review of deliveries, so a flooded follower still changes its upstream about once in 10 s, and resends one window. A flood of k times the link first queues for about k × 0.6 s.

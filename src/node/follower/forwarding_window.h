@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <deque>
 #include <numeric>
 #include <optional>
+#include <utility>
 
 #include "common/bytes.h"
 #include "common/types.h"
@@ -11,10 +13,11 @@
 namespace furrow::follower {
 
 // Flow control for the link to the upstream. While answers keep arriving late, the link is the bottleneck, and the
-// unanswered bytes are limited to what was answered in the last kMaxDelay. An upstream that holds all its answers for a
-// moment, as during a view change, closes nothing.
+// unanswered bytes are limited to what was answered within the delay limit. An upstream that holds all its answers for
+// a moment, as during a view change, closes nothing.
 class ForwardingWindow {
  public:
+  // A later answer is late. For a distant upstream, the limit is instead half of this plus the unloaded round trip.
   static constexpr Duration kMaxDelay = std::chrono::milliseconds{500};
   // The limit starts once all answers of this time were late.
   static constexpr Duration kMinLateDuration = std::chrono::milliseconds{100};
@@ -25,10 +28,14 @@ class ForwardingWindow {
   static constexpr std::size_t kRankCount = 4;
 
   void record_answer(std::size_t size_bytes, MonotonicTime send_time, MonotonicTime now) {
+    // A small forwarding that waited for no other shows the present distance, even if that has grown.
+    const bool is_unloaded = std::exchange(answer_time_, now) <= send_time && size_bytes <= kReserveBytes;
+    const Duration delay = now - send_time;
+    unloaded_round_trip_ = is_unloaded ? delay : std::min(delay, unloaded_round_trip_.value_or(delay));
     answers_.push_back({now, size_bytes});
     answered_bytes_ += size_bytes;
     remove_old_answers(now);
-    if (now <= send_time + kMaxDelay) return late_start_time_.reset();
+    if (delay <= get_delay_limit()) return late_start_time_.reset();
     if (!late_start_time_) late_start_time_ = now;
     if (now >= *late_start_time_ + kMinLateDuration) limit_end_time_ = now + kLimitDuration;
   }
@@ -52,14 +59,20 @@ class ForwardingWindow {
     std::size_t size_bytes = 0;
   };
 
+  [[nodiscard]] Duration get_delay_limit() const {
+    return std::max(kMaxDelay, unloaded_round_trip_.value_or(Duration{}) + kMaxDelay / 2);
+  }
+
   void remove_old_answers(MonotonicTime now) {
-    for (; !answers_.empty() && answers_.front().time + kMaxDelay < now; answers_.pop_front())
+    for (; !answers_.empty() && answers_.front().time + get_delay_limit() < now; answers_.pop_front())
       answered_bytes_ -= answers_.front().size_bytes;
   }
 
   std::array<std::size_t, kRankCount> unanswered_bytes_{};
   std::deque<Answer> answers_;
   std::size_t answered_bytes_ = 0;
+  MonotonicTime answer_time_ = MonotonicTime::min();
+  std::optional<Duration> unloaded_round_trip_;
   std::optional<MonotonicTime> late_start_time_;
   MonotonicTime limit_end_time_ = MonotonicTime::min();
 };

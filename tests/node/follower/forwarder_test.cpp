@@ -184,6 +184,34 @@ TEST_F(SlowUplinkTest, UpstreamThatHoldsAllAnswersForTwoSecondsGetsNothingRefuse
   for (int count = 0; count < 300; ++count) EXPECT_FALSE(is_refused({.request = {make_id(1), Bytes(3'000)}}));
 }
 
+// Offers an order every 10 ms, which is answered after `round_trip`. Returns the number of refused orders.
+std::size_t count_refusals(ForwardingWindow& window, MonotonicTime start_time, Duration round_trip) {
+  constexpr std::size_t kOrderBytes = 200;
+  std::deque<MonotonicTime> send_times;
+  std::size_t refusal_count = 0;
+  for (MonotonicTime now = start_time; now < start_time + 15s || !send_times.empty(); now += 10ms) {
+    for (; !send_times.empty() && send_times.front() + round_trip <= now; send_times.pop_front()) {
+      window.remove_unanswered_bytes(0, kOrderBytes);
+      window.record_answer(kOrderBytes, send_times.front(), now);
+    }
+    if (now >= start_time + 15s) continue;
+    if (window.admit_request(0, now)) {
+      window.add_unanswered_bytes(0, kOrderBytes);
+      send_times.push_back(now);
+    } else {
+      ++refusal_count;
+    }
+  }
+  return refusal_count;
+}
+
+TEST(ForwardingWindowTest, SteadyLoadIsNotRefusedAtAnyDistance) {
+  ForwardingWindow window;
+  MonotonicTime start_time;
+  for (const Duration round_trip : {560ms, 20ms, 1500ms})
+    EXPECT_EQ(count_refusals(window, start_time += 20s, round_trip), 0U) << round_trip / 1ms;
+}
+
 TEST_F(ForwarderTest, PassesAdmissionAndResultsOnToItsOwnFollower) {
   constexpr PeerIndex kFollower = 5;
   const auto submit_for_follower = [&](std::uint8_t id) {
