@@ -18,7 +18,23 @@ A record belongs to one connection or address, so forging or replaying a session
 
 The first two fixes alone left a p99 of 5.4 s; [the window](../two-admission-windows.md) was the larger cause.
 
+## The second attempt
+
+On 100 validators the committed orders still had a p99 of 2.5 to 5.5 s, and 0.4 to 0.8% of the accepted ones were skipped. The gateways' histograms put nearly every commit within 1 s, or 2.5 s on starved machines, so the tail was the client's.
+The guess that leaders list batches out of order was wrong: a log of each such listing stayed empty during a run with 89,315 skips. In a log of each move, every burst of skips followed a move of accepted requests,
+by the fixed timeout or after 200 ms of silence. Those two rules had ignored the overload. The next validators refused part of the copies, and the session was held while it tried one after another.
+
+Under overload, an endpoint that still commits now keeps its accepted requests. The fixed timeout needs the commit of a later request *of that endpoint*, or twice its time. A slow or silent endpoint is still demoted, so that new routes avoid it.
+Before, that was impossible under overload: a refusal ranked an endpoint as low as a demotion did. `ClientTest.NewRoutesAvoidASlowEndpoint...` checks the demotion; no test has the fixed timeout's new rule.
+
+Seven validators on five busy cores had blocks of 256 KiB every 90 ms, and one was stopped for three quarters of the time. The load was 26,000 orders/s for 8 s.
+
+| Client | Committed | Skipped | Resends | p50 / p99, ms |
+|---|---|---|---|---|
+| Before, two runs | 144,050; 147,191 | 1,269; 5 | 5,485; 1,410 | 1,113 / 3,320; 662 / 2,390 |
+| After, three runs | 137,655; 147,213; 143,815 | 0 | 0 | 796 / 1,856; 719 / 1,588; 1,156 / 1,844 |
+
 ## Cost
 
 While any record exists, the mempool decodes each submitted request. A successor is refused needlessly if its predecessor executed through another validator while the record lasts.
-An endpoint that claims an overload and commits some requests can hold a bulk client's others for 3 s instead of the measured timeout.
+An endpoint that claims an overload and commits some requests can hold a bulk client's others for 6 s instead of the measured timeout. One that is paused during an overload holds them for 3 s.

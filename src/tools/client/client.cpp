@@ -312,12 +312,24 @@ Duration Client::get_route_timeout(const Route& route) const {
   return std::min(get_result_timeout(), options_.resend_timeout);
 }
 
+// Under overload, an endpoint that is slower than the others but still commits has a longer queue. The others would
+// refuse part of the copies, and the rest would overtake the accepted requests of their sessions.
+bool Client::is_queueing(EndpointIndex endpoint, MonotonicTime now) const {
+  return requests_.size() > kMaxShortRouteLength && now < overload_time_ + options_.resend_timeout &&
+         now < endpoint_progress_[endpoint].commit_time + options_.resend_timeout;
+}
+
 // While the whole chain is slow, resending bulk traffic only adds load. The commit of a later request shows that the
 // endpoint is the cause. So may a long time without any commit.
 bool Client::is_overdue(const Route& route, MonotonicTime now) const {
   if (!route.endpoint) return now >= route.attempt_time;
   const Duration timeout = get_route_timeout(route) * (1 << route.timeout_count);
   if (now < route.attempt_time + timeout) return false;
+  // A queue keeps its order, so only its own later requests show that it has lost one.
+  if (is_queueing(*route.endpoint, now)) {
+    return endpoint_progress_[*route.endpoint].send_time > route.attempt_time + timeout / 2 ||
+           now >= route.attempt_time + 2 * timeout;
+  }
   return requests_.size() <= kMaxShortRouteLength || progress_.is_overtaken(route.attempt_time + timeout / 2) ||
          now >= std::max(route.attempt_time, progress_.get_latest_commit_time()) + 2 * timeout;
 }
@@ -347,16 +359,11 @@ void Client::check_routes(MonotonicTime now) {
     const MonotonicTime deadline = earliest_deadlines[endpoint];
     if (deadline == MonotonicTime::max()) continue;
     // While the whole chain stalls, a resend only adds load. A commit of a later request shows that it does not.
-    // Under overload, an endpoint that is slower than the others has a longer queue. The others would refuse part of
-    // the copies, and the rest would overtake the accepted requests of their sessions.
-    const bool is_queueing = requests_.size() > kMaxShortRouteLength &&
-                             now < overload_time_ + options_.resend_timeout &&
-                             now < commit_times_[endpoint] + options_.resend_timeout;
-    const bool is_slow =
-        now >= deadline && !is_queueing &&
-        (idle_count + 1 == earliest_deadlines.size() || progress_.is_overtaken(deadline - result_timeout / 2));
+    const bool is_slow = now >= deadline && (idle_count + 1 == earliest_deadlines.size() ||
+                                             progress_.is_overtaken(deadline - result_timeout / 2));
     const bool is_silent = !pool_.probe_endpoint(endpoint, now, options_.min_resend_timeout);
     if (!(is_slow || is_silent) || !pool_.demote_endpoint(endpoint, now)) continue;
+    if (is_queueing(endpoint, now)) continue;  // Only new routes avoid it.
     for (const auto& [route_id, route] : routes_) {
       if (route.endpoint == endpoint && (is_silent || !is_long(route) || now >= get_result_deadline(route)))
         due_route_ids.push_back(route_id);

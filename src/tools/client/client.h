@@ -111,6 +111,7 @@ class Client {
   void run_maintenance(bool was_delayed);
   void check_routes(MonotonicTime now);
   [[nodiscard]] Duration get_route_timeout(const Route& route) const;
+  [[nodiscard]] bool is_queueing(EndpointIndex endpoint, MonotonicTime now) const;
   [[nodiscard]] bool is_overdue(const Route& route, MonotonicTime now) const;
   void handle_connect(EndpointIndex endpoint);
   void handle_disconnect(EndpointIndex endpoint);
@@ -185,9 +186,13 @@ class Client {
   std::vector<EndpointIndex> other_chain_endpoints_;
   LatencyEstimator commit_latency_;
   CommitProgress progress_;
-  // When each endpoint last proved a commit, and when any last refused a request as `overloaded`.
-  std::vector<MonotonicTime> commit_times_{options_.endpoints.size(), MonotonicTime::min()};
-  MonotonicTime overload_time_ = MonotonicTime::min();
+  // Of the requests that were last sent to one endpoint and have committed: the latest commit, and the latest send.
+  struct EndpointProgress {
+    MonotonicTime commit_time = MonotonicTime::min();
+    MonotonicTime send_time = MonotonicTime::min();
+  };
+  std::vector<EndpointProgress> endpoint_progress_{options_.endpoints.size()};
+  MonotonicTime overload_time_ = MonotonicTime::min();  // When any endpoint last refused a request as `overloaded`.
   MonotonicTime next_watch_check_time_;
   ClientCounters counters_;
   // Last, because the threads use the other members.

@@ -140,7 +140,7 @@ Result<void> Client::handle_frame(EndpointIndex endpoint, const RefusedFrame& fr
   if (handlers_.on_refusal) handlers_.on_refusal(pool_.get_endpoint(endpoint), frame);
   if (is_outage(frame.code)) pool_.avoid_endpoint(endpoint, now + kOutageAvoidance);
   if (frame.code == ErrorCode::overloaded) {
-    pool_.avoid_endpoint(endpoint, now + kOverloadAvoidance);
+    pool_.record_overload(endpoint, now + kOverloadAvoidance);
     overload_time_ = now;
   }
   for (const RequestId& id : frame.request_ids) {
@@ -265,7 +265,10 @@ Result<void> Client::handle_frame(EndpointIndex endpoint, const CommittedFrame& 
     if (request->is_accepted)
       earliest_start_time = std::min(earliest_start_time, is_from_last_send ? request->send_time : request->start_time);
     progress_.record_commit(request->start_time, now);
-    commit_times_[endpoint] = now;
+    EndpointProgress& entry_progress = endpoint_progress_[request->endpoint];
+    entry_progress.commit_time = now;
+    // Of a resent request, an earlier copy may have committed.
+    if (request->send_count == 1) entry_progress.send_time = std::max(entry_progress.send_time, request->send_time);
     if (Route* route = find_route(request->route_id); route != nullptr && route->endpoint == endpoint) {
       route->commit_time = now;
       route->failure_count = route->timeout_count = route->decline_count = 0;

@@ -91,9 +91,11 @@ std::optional<EndpointIndex> ConnectionPool::choose_endpoint(std::uint32_t route
                                                              std::span<const EndpointIndex> excluded) const {
   const auto get_preference = [&](EndpointIndex index) {
     if (!links_[index].is_open) return 0;
-    return std::ranges::count(excluded, index) > 0 ? 1 : links_[index].is_usable(now) ? 3 : 2;
+    if (std::ranges::count(excluded, index) > 0) return 1;
+    if (!links_[index].is_usable(now)) return 2;
+    return now < links_[index].overload_end_time ? 3 : 4;
   };
-  constexpr int kMaxPreference = 3;
+  constexpr int kMaxPreference = 4;
   const EndpointIndex default_index = route_key % links_.size();
   if (get_preference(default_index) == kMaxPreference) return default_index;
   for (int preference = kMaxPreference; preference > 0; --preference) {

@@ -35,7 +35,7 @@ class ConnectionPool {
   [[nodiscard]] Result<void> check_connected() const;
 
   // Returns a connected endpoint, the same for equal keys while the pool's state stays. It prefers those that are
-  // neither avoided nor `excluded`.
+  // neither avoided nor `excluded`, and among them those that are not overloaded.
   [[nodiscard]] std::optional<EndpointIndex> choose_endpoint(std::uint32_t route_key, MonotonicTime now,
                                                              std::span<const EndpointIndex> excluded = {}) const;
   // Returns up to `count` distinct connected endpoints, none of them in `excluded`.
@@ -44,6 +44,8 @@ class ConnectionPool {
                                                             std::size_t count) const;
   [[nodiscard]] bool has_usable_endpoint(MonotonicTime now) const;
   void avoid_endpoint(EndpointIndex index, MonotonicTime end_time);
+  // Until `end_time`, it ranks between the usable and the avoided endpoints.
+  void record_overload(EndpointIndex index, MonotonicTime end_time) { links_[index].overload_end_time = end_time; }
   // Call it periodically while answers are due. It pings the endpoint if nothing has arrived since the previous call,
   // and returns false once that silence has lasted `min_timeout` plus a round trip.
   [[nodiscard]] bool probe_endpoint(EndpointIndex index, MonotonicTime now, Duration min_timeout);
@@ -60,6 +62,7 @@ class ConnectionPool {
     bool is_open = false;
     MonotonicTime reconnect_time;
     MonotonicTime avoidance_end_time;
+    MonotonicTime overload_end_time;
     MonotonicTime demotion_end_time;
     Duration demotion_duration{};
     std::optional<Error> last_error;

@@ -499,6 +499,50 @@ TEST_F(ClientTest, BulkTrafficStaysAtASlowEndpointThatCommitsDuringAnOverload) {
   EXPECT_EQ(client.get_counters().resend_count, 0);
 }
 
+// Both endpoints claim an overload. The first commits one request and holds the others, and the second commits all.
+TEST_F(ClientTest, NewRoutesAvoidASlowEndpointDuringAnOverloadAndAcceptedRequestsStay) {
+  constexpr std::uint32_t kHeldCount = 100;
+  constexpr std::uint32_t kMaxProbeCount = 200;
+  options_.retry_policy = RetryPolicy::none;
+  options_.max_faulty_endpoints = 0;
+  options_.resend_timeout = options_.response_timeout = 2min;
+  std::vector<EncodedRequest> requests;
+  std::map<Bytes, Reply> slow_replies;
+  std::map<Bytes, Reply> fast_replies;
+  for (std::uint64_t id = 0; id < kHeldCount + 3 * kMaxProbeCount; ++id) {
+    const EncodedRequest& request = requests.emplace_back(make_request(1h, exchange::CancelOrder{{id}}));
+    const bool is_refused = id == 1 || (id >= kHeldCount && (id - kHeldCount) % 3 == 2);
+    const Reply refusal = make_reply(RefusedFrame{{request.id}, ErrorCode::overloaded});
+    const Reply commit = make_reply(make_commit({id + 1}, 1, {}, request.id));
+    slow_replies[request.bytes] = is_refused ? refusal : id == 0 ? commit : make_reply(AcceptedFrame{{request.id}});
+    fast_replies[request.bytes] = is_refused ? refusal : commit;
+  }
+  for (const auto& replies : {slow_replies, fast_replies}) {
+    servers_.emplace_back([replies](const Bytes& request) { return replies.at(request); });
+    options_.endpoints.push_back(servers_.back().get_endpoint());
+  }
+  std::size_t outcome_count = 0;
+  bool has_avoided_slow_endpoint = false;
+  const auto record_outcome = [&](const Submission& submission, const Outcome& outcome) {
+    ++outcome_count;
+    has_avoided_slow_endpoint |= submission.tag == 1 && outcome.status == FinalStatus::committed;
+  };
+  Client client{verifier_, options_, {.on_outcome = record_outcome}};
+  ASSERT_TRUE(client.connect_endpoints());
+  for (std::uint32_t index = 0; index < kHeldCount; ++index)
+    client.submit_request({.request = requests[index], .route_key = 2 * index});
+  while (outcome_count < 2) client.get_io_context().run_one();
+  client.get_io_context().run_for(150ms);
+  for (std::uint32_t index = kHeldCount; index < requests.size() && !has_avoided_slow_endpoint; index += 3) {
+    client.submit_request({.request = requests[index], .route_key = 2 * index, .tag = 1});
+    client.submit_request({.request = requests[index + 1], .route_key = 2 * index + 1});
+    client.submit_request({.request = requests[index + 2], .route_key = 2 * index + 3});
+    client.get_io_context().run_for(75ms);
+  }
+  EXPECT_TRUE(has_avoided_slow_endpoint);
+  EXPECT_EQ(client.get_counters().resend_count, 0);
+}
+
 // Each request commits after a longer delay than the one before it, as in a chain that is late as a whole.
 TEST_F(ClientTest, BulkTrafficIsNotResentWhileRequestsCommitInOrder) {
   constexpr std::size_t kRequestCount = 100;
