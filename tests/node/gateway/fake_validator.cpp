@@ -428,6 +428,10 @@ ExecutionHeader FakeValidator::append_block(const std::vector<TestReceipt>& rece
 
 void FakeValidator::announce_commit() {
   deliver_message(StateCommitted{make_state()});
+  announce_durable_commit();
+}
+
+void FakeValidator::announce_durable_commit() {
   deliver_message(StoreCommit{std::exchange(unannounced_blocks_, {}),
                               std::make_shared<const QuorumCertificate>(certify_header(chain_, header_))});
 }

@@ -96,6 +96,7 @@ class FakeValidator final : private Outbox, private crypto::Verifier {
   ExecutionHeader append_block(const std::vector<TestReceipt>& receipts, std::uint64_t skipped_height_count = 0);
   // Announces the appended blocks in one StoreCommit.
   void announce_commit();
+  void announce_durable_commit();  // The part of announce_commit() that storage sends.
   // Announces the state after the appended blocks as a restored snapshot.
   void announce_restored_state();
   void withhold_commit();

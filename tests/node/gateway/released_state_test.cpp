@@ -77,5 +77,22 @@ TEST_F(ReleasedStateTest, OrdersAreAdmittedAndNoneIsCalledExpired) {
   EXPECT_EQ(validator.get_last_priority(), RequestPriority::cancel);
 }
 
+TEST_F(ReleasedStateTest, CommitThatStorageHadQueuedCallsNoExecutedRequestExpired) {
+  const EncodedRequest executed = validator.make_request(1'000);
+  validator.commit_block({{executed.id}});
+  validator.advance_block_time(2'000);
+  const ExecutionHeader header = validator.append_block({});
+  validator.deliver_message(StateCommitted{validator.make_state()});
+  release_state();
+  client.send_frame(WatchFrame{{executed.id}});
+  submit_accepted_request();  // Its answer shows that the watch has arrived.
+
+  validator.announce_durable_commit();
+  EXPECT_EQ(send_get(port, "/v1/status").get_field("/committed_height"), std::to_string(header.height.value));
+  validator.append_block({});
+  validator.announce_restored_state();
+  EXPECT_TRUE(std::holds_alternative<CommittedFrame>(client.receive_any_frame()));
+}
+
 }  // namespace
 }  // namespace furrow::gateway
