@@ -118,6 +118,7 @@ TEST_F(RollingUpgradeTest, ASignalToOnlySomeValidatorsGetsNoLeaderDemoted) {
 
 TEST_F(RollingUpgradeTest, AWaitingActivationOutlastsTheKeyOfASurplusSigner) {
   install_programs({0, 1, 2, 3}, kNextVersion);
+  run.simulator.run_for(6s);  // Until the restarted validators count as holders of the history.
   SignedChange activation = operators.sign_operation(ActivateRules{kNextVersion, 5});
   const Hash digest = hash_change(cluster.get_chain().get_id(), activation.change);
   const crypto::Signer& signer = cluster.get_signer(6);
