@@ -67,6 +67,7 @@ class Sync final : public Component<SyncInput> {
     const PeerIndex peer = input.peer;
     archives_.observe_message(peer, input.message, now_);
     observe_shared_gap(peer, input.message);
+    observe_startup(peer, input.message);
     const auto handle = [&]<typename Message>(Message& message) {
       if constexpr (std::is_constructible_v<ServingQueue::Message, Message>) {
         server_.handle_message(peer, std::move(message));
@@ -92,6 +93,14 @@ class Sync final : public Component<SyncInput> {
     const auto* const history = request != nullptr ? std::get_if<HistoryRequest>(&request->body) : nullptr;
     if (history != nullptr && !history->gaps.empty() && lacks_history(status_) && context_.chain.is_validator(peer))
       server_.get_history_holders().record_gap(peer, now_);
+  }
+
+  // A peer answers the CommitQuery of a new link once its storage is open, and polls the gap while it catches up.
+  void observe_startup(PeerIndex peer, const SyncPeerMessage& message) {
+    HistoryHolders& holders = server_.get_history_holders();
+    if (std::holds_alternative<CommitAnnouncement>(message)) holders.record_open_storage(peer, now_);
+    const auto* const request = std::get_if<SyncRequest>(&message);
+    if (request != nullptr && std::holds_alternative<GapRequest>(request->body)) holders.record_catch_up(peer, now_);
   }
 
   void handle_answer(PeerIndex peer, const CommitAnnouncement& announcement) {
@@ -141,6 +150,8 @@ class Sync final : public Component<SyncInput> {
     links_.apply_change(change);
     epochs_.handle_link_change(change);
     archives_.handle_link_change(change);
+    if (context_.chain.is_validator(change.peer))
+      server_.get_history_holders().handle_link_change(change, may_have_history_);
     if (!change.is_up) {
       server_.remove_peer(change.peer);
       catch_up_.remove_peer(change.peer);
@@ -156,6 +167,8 @@ class Sync final : public Component<SyncInput> {
 
   void handle_input(StorageOpened opened) {
     if (opened.certificate) opened_header_ = *opened.certificate->data.committed_header;
+    may_have_history_ = opened.certificate != nullptr;
+    if (!may_have_history_) server_.get_history_holders().clear_unchecked_peers();
     lag_.add_target(opened_header_, now_);
     // Whatever peers report, a node below the trusted epoch has not caught up.
     if (const SharedEpochs& trusted = options_.trusted_epochs; trusted && trusted->get_latest_number() > 0)
@@ -169,6 +182,7 @@ class Sync final : public Component<SyncInput> {
 
   void handle_input(const CommitStored& commit) {
     stored_header_ = commit.header;
+    may_have_history_ |= commit.header.height != Height{};
     restored_height_ = commit.restored_height;
     is_commit_withheld_ = commit.is_withheld;
     catch_up_.note_stored_commit(commit, now_);
@@ -289,6 +303,7 @@ class Sync final : public Component<SyncInput> {
   ExecutionHeader opened_header_;  // Of the highest commit that the disk held at the start.
   Height restored_height_;
   bool is_commit_withheld_ = false;
+  bool may_have_history_ = true;  // False from the opening of an empty disk until the first stored block.
   SyncStatus status_;
   std::optional<SyncStatus> mempool_status_;
   MonotonicTime next_progress_time_ = MonotonicTime::min();

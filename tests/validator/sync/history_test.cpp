@@ -292,6 +292,42 @@ TEST_F(HistoryTest, HistoryIsScarceUnlessTheNodeAndAQuorumHoldIt) {
   wait_until([&] { return !is_scarce(); });
 }
 
+TEST_F(HistoryTest, ConnectingPeerIsNoHolderUntilItCouldHaveShownAGap) {
+  const auto is_scarce = [this] { return get_last_message<ConsensusInput, SyncStatus>().is_history_scarce; };
+  const auto send_request = [this](const SyncRequestBody& body) {
+    client->process_message<SyncInput>(FromPeer<SyncPeerMessage>{2, SyncRequest{1, body}});
+    std::erase_if(client->peer_messages, [](auto& sent) { return std::holds_alternative<SyncResponse>(sent.second); });
+  };
+  const auto expect_scarcity_for = [&](Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
+      run_for(100ms);
+      ASSERT_TRUE(is_scarce());
+    }
+  };
+  chain.append_commits(20, {});
+  connect_and_catch_up();
+  wait_until_complete();
+  for (const PeerIndex peer : {1, 2}) client->send<SyncInput>(LinkChanged{peer, false});
+  run_for(10s);
+
+  // The peer has not opened its storage.
+  behaviors[2] = [](SyncPeerMessage& /*message*/) { return std::nullopt; };
+  client->send<SyncInput>(LinkChanged{2, true});
+  expect_scarcity_for(10s);
+  EXPECT_TRUE((get_last_message<ConsensusInput, SyncStatus>().can_replace_keys({1})));
+  client->process_message<SyncInput>(FromPeer<SyncPeerMessage>{2, CommitAnnouncement{}});
+  // It asks for no history until it has caught up.
+  for (int poll_count = 0; poll_count < 3; ++poll_count) {
+    expect_scarcity_for(4s);
+    send_request(GapRequest{Height{5}});
+  }
+  run_for(6s);
+  EXPECT_FALSE(is_scarce());
+  send_request(GapRequest{Height{5}});
+  run_for(100ms);
+  EXPECT_FALSE(is_scarce()) << "a holder that lags keeps its history";
+}
+
 TEST_F(HistoryTest, NodeThatLacksHistoryCountsNoPeerWithTheSameGapAsAHolder) {
   const auto list_holders = [this] { return get_last_message<ConsensusInput, SyncStatus>().scarce_history_holders; };
   chain.append_commits(20, {});

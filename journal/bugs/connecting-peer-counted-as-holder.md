@@ -1,0 +1,13 @@
+# A connecting peer counted as a holder of the history
+
+Status: fixed. Found by `connecting_node_counts_as_holder`, on real processes.
+
+**Symptom.** A waiting key change committed at the moment when an empty successor connected, or a backfilling validator restarted. One holder of four remained.
+
+**Cause.** `HistoryHolders` counted every connected peer that had shown no gap yet. The [voters' rule](early-replacement-retired-last-holders.md) used the same count, so it did not help.
+
+**Fix.** A peer on a new link is no holder until 5 s after it has opened its storage and stopped polling its gap. [last-copies.md](../last-copies.md#peers-on-new-links) has the alternatives and the remaining limit.
+
+**Test.** `HistoryTest.ConnectingPeerIsNoHolderUntilItCouldHaveShownAGap`.
+
+**Cost.** For about 5 s after its restart, a validator neither accepts nor proposes a replacement; `furrow governance submit` retries. No message was added.
