@@ -70,8 +70,11 @@ TEST_F(ChangePoolTest, AReplacedValidatorDrainsWithoutACopyFromTheSubmissionsVal
 
 TEST_F(ChangePoolTest, AReplacedValidatorDrainsUntilTheDeadlineOfAWaitingChange) {
   run.simulator.run_for(1s);
-  for (HostIndex host = 0; host < 4; ++host)
-    cluster.get_host(host).get_outbox().send<ConsensusInput>(SyncStatus{.is_history_scarce = true});
+  // Validator 3 has no cause to expect that the change waits, so the others' refusals keep it from committing.
+  for (HostIndex host = 0; host < 3; ++host) {
+    cluster.get_host(host).get_outbox().send<ConsensusInput>(
+        SyncStatus{.is_history_scarce = true, .scarce_history_holders = {0, 3}});
+  }
   Operators::submit_change(cluster.get_host(0), operators.sign_key_change(3, false, 70s));
   run.simulator.run_for(65s);
   EXPECT_EQ(cluster.get_host(3).get_view().consensus.health, ChainHealth::draining);
