@@ -36,6 +36,30 @@ It also counted a validator that prunes as a holder, so replacing the only *arch
 The cost: where all others prune, the archive's key is replaced only after another validator has copied its history, or after it has set a limit or disconnected. The claim is not verified, so a faulty validator can delay its own replacement
 there, until another validator runs without limits. Verifying it would not help, because a faulty validator can really hold the last copy.
 
+### Peers on new links
+
+A peer counted as a holder from the start of its link, [before it could show a gap](bugs/connecting-peer-counted-as-holder.md).
+
+| When a peer on a new link becomes a holder | Verdict |
+|---|---|
+| When it reports a complete history | 0.5.0 reports nothing, so it would need a timer too, and every link would carry another message |
+| At once, unless it had a gap when its last link ended | It misses the empty successor, and an observer that has restarted |
+| 5 s after the link starts | A node asks for history only after it has opened its storage and caught up, which can take minutes |
+| **5 s after its first `CommitAnnouncement` and its last `GapRequest`** | Chosen. 0.5.0 sends both |
+
+Until then it counts like a disconnected validator, so it can be replaced with f + 1 holders. A link that starts while this node has no block is exempt, so a new chain does not wait.
+A restarted node sends nothing while it restores its own snapshot. If that takes over 5 s, it counts as a holder until its next request.
+
+### The drain of a waiting change
+
+| The replaced validator | Verdict |
+|---|---|
+| Drains until the deadline | It [refused all orders](bugs/waiting-replacement-refused-orders.md) for a whole backfill |
+| Drains only while it would propose the change itself | Leaders can have another view. After a partition, or while it backfills, they would replace it with undrained orders |
+| **Also drains for 8 s after the change, a new link, a change of holders or a closing block** | Chosen. If the change has not committed by then, the leaders hold it too |
+
+Leaders start their hold of 1 s again when the wait ends. A leader of 0.5.0 does not.
+
 ### Leaders that do not wait
 
 A faulty leader, or one of 0.5.0, could [propose a signed change early](bugs/early-replacement-retired-last-holders.md), so voters check too.

@@ -23,6 +23,13 @@ class ChangePoolTest : public testing::Test {
     return get_chain().get_public_key(validator) != cluster.get_chain().get_public_key(validator);
   }
 
+  [[nodiscard]] bool is_draining(HostIndex host) const {
+    return cluster.get_host(host).get_view().consensus.health == ChainHealth::draining;
+  }
+  void report_sync_status(const SyncStatus& status) {
+    for (HostIndex host = 0; host < 4; ++host) cluster.get_host(host).get_outbox().send<ConsensusInput>(status);
+  }
+
   std::map<std::pair<HostIndex, HostIndex>, std::size_t> sent_change_counts;
   std::optional<std::pair<HostIndex, HostIndex>> blocked_link;  // Only for changes.
   RunningCluster run;
@@ -80,6 +87,38 @@ TEST_F(ChangePoolTest, AReplacedValidatorDrainsUntilTheDeadlineOfAWaitingChange)
   EXPECT_EQ(cluster.get_host(3).get_view().consensus.health, ChainHealth::draining);
   run.simulator.run_for(10s);
   EXPECT_NE(cluster.get_host(3).get_view().consensus.health, ChainHealth::draining);
+}
+
+TEST_F(ChangePoolTest, AValidatorAcceptsRequestsWhileItsReplacementWaitsAndDrainsAgainBeforeIt) {
+  run.simulator.run_for(1s);
+  report_sync_status({.is_history_scarce = true});
+  Operators::submit_change(cluster.get_host(0), operators.sign_key_change(3, false, 70s));
+  run.simulator.run_for(2s);
+  EXPECT_TRUE(is_draining(3));
+  run.simulator.run_for(10s);
+  EXPECT_FALSE(is_draining(3));
+  report_sync_status({});
+  run.simulator.run_for(900ms);
+  EXPECT_TRUE(is_draining(3));
+  EXPECT_FALSE(has_new_key(3));
+  run.simulator.run_for(3s);
+  EXPECT_TRUE(has_new_key(3));
+}
+
+TEST_F(ChangePoolTest, AValidatorWhoseReplacementWaitsDrainsAgainAfterANewLinkOrAChangeOfHolders) {
+  run.simulator.run_for(1s);
+  report_sync_status({.is_history_scarce = true});
+  Operators::submit_change(cluster.get_host(0), operators.sign_key_change(3, false, 70s));
+  run.simulator.run_for(12s);
+  ASSERT_FALSE(is_draining(3));
+  report_sync_status({.is_history_scarce = true, .scarce_history_holders = {0}});
+  run.simulator.run_for(200ms);
+  EXPECT_TRUE(is_draining(3));
+  run.simulator.run_for(12s);
+  ASSERT_FALSE(is_draining(3));
+  for (const bool is_up : {false, true}) cluster.get_host(3).get_outbox().send<ConsensusInput>(LinkChanged{0, is_up});
+  run.simulator.run_for(200ms);
+  EXPECT_TRUE(is_draining(3));
 }
 
 TEST_F(ChangePoolTest, AReplacedValidatorPassesOnAChangeThatOnlyItGot) {

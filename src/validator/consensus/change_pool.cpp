@@ -30,7 +30,9 @@ void ChangePool::add_change(PeerIndex sender, SignedChange signed_change, Instan
 
 void ChangePool::record_closing_block(const BlockContent& block, Instant now) {
   const SignedChange& signed_change = block.epoch_end->signed_change;
-  std::ignore = find_or_add_entry(block.proposer, signed_change, now);
+  if (find_or_add_entry(block.proposer, signed_change, now) != nullptr &&
+      is_key_replaced(signed_change.change, context_.self))
+    restart_drain(now.monotonic);
   if (find_rules_activation(signed_change.change) != nullptr && now.monotonic >= activation_retry_time_)
     activation_retry_time_ = now.monotonic + kActivationRetryInterval;
 }
@@ -57,12 +59,13 @@ ChangePool::Entry* ChangePool::find_or_add_entry(PeerIndex sender, SignedChange 
   for (const PeerIndex index : list_replaced_indexes(change)) {
     if (index == context_.self) {
       drain_end_time = now.monotonic + std::chrono::milliseconds{change.deadline_ms - now.unix_ms};
+      restart_drain(now.monotonic);
     } else if (sender != context_.self && sender != index && links_.is_up(index)) {
       context_.outbox.send_to_peer(index, signed_change);
     }
   }
   const std::optional<PeerIndex> authority = change.sole_operator;
-  Entry entry{std::move(signed_change), now.monotonic, drain_end_time};
+  Entry entry{std::move(signed_change), now.monotonic, now.monotonic, drain_end_time};
   return &entries_.emplace_hint(entries_.lower_bound(authority), authority, std::move(entry))->second;
 }
 
@@ -120,7 +123,15 @@ bool ChangePool::is_ready(const Entry& entry, MonotonicTime now) const {
   }
   const std::vector<PeerIndex> replaced_indexes = list_replaced_indexes(change);
   return replaced_indexes.empty() ||
-         (now >= entry.arrival_time + kDrainTime && sync_status_.can_replace_keys(replaced_indexes));
+         (now >= entry.hold_start_time + kDrainTime && sync_status_.can_replace_keys(replaced_indexes));
+}
+
+void ChangePool::set_sync_status(const SyncStatus& status, MonotonicTime now) {
+  for (auto& [authority, entry] : entries_) {
+    if (!sync_status_.can_replace_keys(list_replaced_indexes(entry.signed_change.change))) entry.hold_start_time = now;
+  }
+  sync_status_ = status;
+  restart_drain(now);
 }
 
 bool ChangePool::retires_last_holders(const Change& change) const {
@@ -141,7 +152,12 @@ std::optional<EpochEnd> ChangePool::make_epoch_end(const VoteData& parent, UnixT
 }
 
 bool ChangePool::is_draining(MonotonicTime now) const {
-  return std::ranges::any_of(entries_, [&](const auto& entry) { return now < entry.second.drain_end_time; });
+  return std::ranges::any_of(entries_, [&](const auto& item) {
+    const Entry& entry = item.second;
+    if (now >= entry.drain_end_time) return false;
+    return now < waiting_drain_end_time_ ||
+           sync_status_.can_replace_keys(list_replaced_indexes(entry.signed_change.change));
+  });
 }
 
 }  // namespace furrow::consensus

@@ -16,6 +16,9 @@ class ChangePool {
  public:
   // A change that replaces a validator's key waits this long, so that the requests which it has accepted can commit.
   static constexpr Duration kDrainTime = std::chrono::seconds{1};
+  // While this validator's replacement waits for the history, it drains only for this long after each event that may
+  // let a leader propose it. That exceeds the time for which a peer on a new link is no holder.
+  static constexpr Duration kWaitingDrainTime = std::chrono::seconds{8};
   // For the quorum's activations, which can wait for days, and again for its other changes. A sole operator has one.
   static constexpr std::size_t kQuorumCapacity = 8;
   // An expired change uses its capacity until this long after its arrival, which limits each signer's rate.
@@ -33,11 +36,13 @@ class ChangePool {
   // The content of a closing block on `parent` with `time_ms`, if there is a valid change. The quorum's come first.
   [[nodiscard]] std::optional<EpochEnd> make_epoch_end(const VoteData& parent, UnixTimeMs time_ms,
                                                        MonotonicTime now) const;
-  // Whether an unexpired change replaces this validator's key. It then accepts no requests.
+  // Whether an unexpired change that a leader may propose replaces this validator's key. It then accepts no requests.
   [[nodiscard]] bool is_draining(MonotonicTime now) const;
+  // The leaders' view of the holders can differ from this validator's, most of all after a partition.
+  void restart_drain(MonotonicTime now) { waiting_drain_end_time_ = now + kWaitingDrainTime; }
 
   // A replacement waits while the old node may hold one of the last copies of the history.
-  void set_sync_status(const SyncStatus& status) { sync_status_ = status; }
+  void set_sync_status(const SyncStatus& status, MonotonicTime now);
   // The voters' rule against a leader that does not wait: whether `change` replaces a holder of the history and leaves
   // at most f others. It is weaker than the leaders' rule, so that faulty validators alone cannot cause a refusal.
   [[nodiscard]] bool retires_last_holders(const Change& change) const;
@@ -52,7 +57,8 @@ class ChangePool {
   struct Entry {
     SignedChange signed_change;
     MonotonicTime arrival_time;
-    MonotonicTime drain_end_time;  // Set if the change replaces this validator's key.
+    MonotonicTime hold_start_time;  // Its arrival, or the end of its wait for the history.
+    MonotonicTime drain_end_time;   // Set if the change replaces this validator's key.
     bool is_broadcast = false;
   };
 
@@ -71,6 +77,7 @@ class ChangePool {
   std::multimap<std::optional<PeerIndex>, Entry> entries_;  // By Change::sole_operator, and then the newest first.
   std::map<PeerIndex, RulesVersion> signals_;               // Only those of later versions.
   MonotonicTime activation_retry_time_;
+  MonotonicTime waiting_drain_end_time_;
   SyncStatus sync_status_;
 };
 
