@@ -15,6 +15,7 @@ for a session, whose later cancels wait for an earlier one whether or not it rem
 
 The state only ranks. A cancel that seems to remove nothing, from a client with many undecided requests, has a reserve of its own, and no share of the margin above the window.
 On a nearly full disk, every client's cancels that seem to remove nothing share 16 KiB/s, divided among the validators.
+So do requests that [repeat an action](bugs/repeated-cancels-exhausted-disk-reserve.md) which this gateway has already admitted at the higher rank.
 
 ## Options
 

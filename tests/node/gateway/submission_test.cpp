@@ -383,6 +383,31 @@ TEST_F(PriorityTest, RanksASmallClientsUnmatchedCancelLowerOnANearlyFullDisk) {
   EXPECT_EQ(client.receive_frame<RefusedFrame>().retry_after_ms, 1'000);
 }
 
+TEST_F(PriorityTest, RanksARepeatedCancelLowerOnANearlyFullDisk) {
+  using namespace exchange;
+  validator.deliver_message(AdmissionChanged{ErrorCode::disk_full});
+  for (const Action& action : std::vector<Action>{CancelOrder{{1}}, CancelAll{}, CancelAllInMarket{}}) {
+    EXPECT_EQ(submit_actions({action}), RequestPriority::cancel) << action.index();
+    EXPECT_EQ(submit_actions({action}), RequestPriority::unmatched_cancel) << action.index();
+  }
+  EXPECT_EQ(submit_actions({CancelAllInMarket{}, CancelOrder{{7}}}), RequestPriority::unmatched_cancel);
+  EXPECT_EQ(submit_actions({CancelAllInMarket{{1}}, Sequence{9, 8}}), RequestPriority::cancel);
+  EXPECT_EQ(submit_actions({CancelAllInMarket{{1}}, Sequence{10, 8}}), RequestPriority::unmatched_cancel);
+  EXPECT_EQ(submit_actions({CancelAllInMarket{{2}}, Sequence{9, 8}}), RequestPriority::cancel);
+  validator.deliver_message(AdmissionChanged{});
+  EXPECT_EQ(submit_actions({CancelOrder{{1}}}), RequestPriority::cancel);
+}
+
+TEST_F(PriorityTest, RetryOfARefusedCancelKeepsItsRankOnANearlyFullDisk) {
+  validator.deliver_message(AdmissionChanged{ErrorCode::disk_full});
+  validator.set_mempool_refusal(ErrorCode::overloaded);
+  EXPECT_EQ(submit_refused_request(
+                validator.make_request(30'000, FakeValidator::kTraderIndex, {exchange::CancelOrder{{1}}}).bytes),
+            ErrorCode::overloaded);
+  validator.set_mempool_refusal(std::nullopt);
+  EXPECT_EQ(submit_actions({exchange::CancelOrder{{1}}}), RequestPriority::cancel);
+}
+
 class ParallelVerifierTest : public GatewayTest {
  protected:
   ParallelVerifierTest() : GatewayTest{{.verifier_thread_count = 4}} {}

@@ -188,6 +188,14 @@ RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::charge_sen
   // Few undecided requests bound a client's share of the window, but not what it writes to the disk.
   if (priority == RequestPriority::cancel && !may_have_target && (is_disk_full || !is_from_small_client))
     priority = RequestPriority::unmatched_cancel;
+  std::vector<std::size_t> cancel_hashes;
+  if (priority == RequestPriority::cancel && is_disk_full) {
+    if (auto hashes = key_load.try_record_cancels(body)) {
+      cancel_hashes = *std::move(hashes);
+    } else {
+      priority = RequestPriority::unmatched_cancel;
+    }
+  }
 
   const auto cost = static_cast<std::uint32_t>(exchange::get_request_cost(body));
   std::size_t& pending_cost = verdict.is_free ? key_load.pending_free_cost : load.pending_cost;
@@ -197,7 +205,7 @@ RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::charge_sen
   // If the client has sent it elsewhere because this node was paused, it has not replayed a committed request.
   const Height chain_height =
       submission.arrival_time < environment_.backlog_end_time ? Height{} : submission.chain_height;
-  Charge charge{{&load, {&pending_cost, cost, !is_cancel}},
+  Charge charge{{&load, {&pending_cost, cost, !is_cancel, &key_load, std::move(cancel_hashes)}},
                 {submission.client->get_share(), Resource::optimistic_bytes, verdict.refusal ? scaled_bytes : 0},
                 size_bytes,
                 scaled_bytes,
@@ -212,7 +220,21 @@ bool AdmissionPolicy::KeyLoad::take_cancel_bytes(const Submission& submission, M
                                                        extra_cancel_all_bytes.take_tokens(size_bytes, now));
 }
 
+std::optional<std::vector<std::size_t>> AdmissionPolicy::KeyLoad::try_record_cancels(
+    const exchange::RequestBody& body) {
+  std::vector<std::size_t> hashes;
+  for (const exchange::Action& action : exchange::get_payload_actions(body)) {
+    hashes.push_back(boost::hash_value(encode(action)));
+    if (disk_cancel_hashes.contains(hashes.back())) return std::nullopt;
+  }
+  // A no-op would otherwise never count as a repetition.
+  if (hashes.empty()) return std::nullopt;
+  disk_cancel_hashes.insert(hashes.begin(), hashes.end());
+  return hashes;
+}
+
 void AdmissionPolicy::settle_charge(Charge charge, std::optional<Height> height, MonotonicTime now) {
+  charge.load.get_deleter().unsettled_cancel_hashes.clear();
   if (height && charge.load.get_deleter().is_order_request) {
     charge.load->last_order_height = std::max(charge.load->last_order_height, *height);
   }
@@ -231,9 +253,13 @@ void AdmissionPolicy::remove_expired_entries(MonotonicTime now) {
   if (now < next_cleanup_time_) return;
   next_cleanup_time_ = now + kCleanupInterval;
   previous_executed_bytes_ = std::exchange(executed_bytes_, 0);
+  if (environment_.admission_refusal != ErrorCode::disk_full) {
+    for (auto& [key, load] : loads_) load.owner_key.disk_cancel_hashes = load.trade_keys.disk_cancel_hashes = {};
+  }
   std::erase_if(loads_, [&](const auto& entry) {
     const SenderLoad& load = entry.second;
-    return load.pending_cost + load.owner_key.pending_free_cost + load.trade_keys.pending_free_cost == 0 &&
+    return load.owner_key.disk_cancel_hashes.empty() && load.trade_keys.disk_cancel_hashes.empty() &&
+           load.pending_cost + load.owner_key.pending_free_cost + load.trade_keys.pending_free_cost == 0 &&
            load.last_request_time + kCleanupInterval <= now &&
            load.last_order_height <= environment_.get_committed_height();
   });

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <unordered_map>
 
 #include "exchange_api/subaccounts.h"
@@ -19,12 +20,17 @@ class AdmissionPolicy {
   struct KeyLoad {
     // Returns whether the request is within the limit for a higher priority.
     [[nodiscard]] bool take_cancel_bytes(const Submission& submission, MonotonicTime now);
+    // Adds the request's actions to disk_cancel_hashes and returns their hashes, unless it has one of them already.
+    [[nodiscard]] std::optional<std::vector<std::size_t>> try_record_cancels(const exchange::RequestBody& body);
 
     TokenBucket extra_cancel_requests;
     TokenBucket cancel_bytes{32 * kKibibyte, 32 * kKibibyte};
     // An account that has used that up on single cancels can still cancel all of its orders.
     TokenBucket extra_cancel_all_bytes{2 * kKibibyte, 2 * kKibibyte};
     std::size_t pending_free_cost = 0;  // Like SenderLoad::pending_cost, of the requests that take no allowance.
+    // The actions that have passed the nearly full disk with RequestPriority::cancel. A target can outlast any number
+    // of requests that name it, because they are pending or execution skips them.
+    boost::unordered_flat_set<std::size_t> disk_cancel_hashes{};
   };
 
   // What one account, or one key without an account, has sent through this node.
@@ -54,9 +60,12 @@ class AdmissionPolicy {
     std::size_t* pending_cost;  // Within the load.
     std::uint32_t cost;
     bool is_order_request;
+    KeyLoad* key_load;
+    std::vector<std::size_t> unsettled_cancel_hashes;  // A request that the mempool refuses uses no disk space.
     void operator()(SenderLoad* load) const {
       *pending_cost -= cost;
       if (is_order_request) --load->pending_order_request_count;
+      for (const std::size_t hash : unsettled_cancel_hashes) key_load->disk_cancel_hashes.erase(hash);
     }
   };
 
@@ -112,7 +121,8 @@ class AdmissionPolicy {
                                                                   MonotonicTime now);
 
   const Environment& environment_;
-  // A sender has an entry until the state includes its requests and its buckets have refilled.
+  // A sender has an entry until the state includes its requests and its buckets have refilled, and
+  // while it has disk_cancel_hashes.
   std::unordered_map<PublicKey, SenderLoad, boost::hash<PublicKey>> loads_;
   std::deque<std::pair<MonotonicTime, Reservation>> penalties_;  // With their end times.
   MonotonicTime next_cleanup_time_;
