@@ -72,6 +72,33 @@ def test_a_damaged_epochs_file_is_logged_and_repaired(localnet):
         assert validator.log_file.read_text().count("the file epochs is damaged or torn after 0 proofs") == 1
 
 
+def test_a_quorum_without_epochs_files_keeps_its_locks_and_waits_for_the_proofs(localnet):
+    *damaged_validators, intact = localnet.validators
+    Operators(localnet).apply_change({"update_validators": [{"index": 1, "name": "north"}]})
+    for validator in localnet.validators:
+        expect_epoch(validator, 1)
+    height = intact.get_committed_height()
+    for validator in localnet.validators:
+        validator.wait_until_ready(height + 8)
+    for validator in localnet.validators:
+        validator.kill_process(signal.SIGTERM)
+    for validator in damaged_validators:
+        (validator.data_directory / "epochs").unlink()
+        validator.restart_process()
+    wait_until(
+        lambda: all("is of an epoch after 0" in validator.log_file.read_text() for validator in damaged_validators),
+        "each validator waits for the proofs",
+    )
+    intact.restart_process()
+    expect_epoch(intact, 1)
+    height = intact.get_committed_height()
+    for validator in damaged_validators:
+        expect_epoch(validator, 1)
+        validator.wait_until_ready(height + 8)
+        log = validator.log_file.read_text().partition("is of an epoch after 0")[2]
+        assert "voting starts" not in log.partition("epoch 1 starts")[0]
+
+
 def test_the_last_validator_learns_the_new_addresses_of_its_peers(localnet):
     *moved_validators, absent = localnet.validators
     absent.kill_process(signal.SIGTERM)

@@ -16,6 +16,7 @@ class EpochSwitcher final : public Component<ConsensusInput> {
 
   void handle_message(ConsensusInput message, Instant now) override {
     if (const auto* const started = std::get_if<EpochStarted>(&message)) {
+      if (started->epochs->get_latest_number() > get_epoch().number) epochs_ = started->epochs;
       start_epoch(*started->epochs, now);
     } else if (auto* const loaded = std::get_if<SafetyLoaded>(&message)) {
       unloaded_state_ = std::move(*loaded);
@@ -86,6 +87,15 @@ class EpochSwitcher final : public Component<ConsensusInput> {
     return verify_certificate(replica_.chain, replica_.context.verifier, certificate).has_value();
   }
 
+  // `certificate` is stored, and is not signed in the current epoch.
+  [[nodiscard]] bool is_of_later_epoch(const QuorumCertificate& certificate) const {
+    if (certificate.data.height <= get_epoch().root_height) return false;
+    for (EpochNumber number = get_epoch().number; number-- > 0;) {
+      if (verify_certificate(epochs_->get_chain(number), replica_.context.verifier, certificate)) return false;
+    }
+    return true;
+  }
+
   void start_epoch(const EpochHistory& epochs, Instant now) {
     if (epochs.get_latest_number() <= get_epoch().number) return;
     const Instant filtered_now = replica_.clock.filter_reading(now);
@@ -112,9 +122,19 @@ class EpochSwitcher final : public Component<ConsensusInput> {
   // The stored epoch comes through the authenticator, behind the messages that were verified for an earlier one.
   void load_state(Instant now) {
     if (unloaded_state_->epochs && unloaded_state_->epochs->get_latest_number() > get_epoch().number) return;
+    if (outdated_epoch_ == get_epoch().number) return;
     std::optional<SafetyRecord>& record = unloaded_state_->record;
-    if (record && !is_signed_in_current_epoch(record->certificates.highest_qc))
+    if (record && !is_signed_in_current_epoch(record->certificates.highest_qc)) {
+      // The epochs file has lost proofs. A reset would discard the lock, and allow signatures in a closed epoch.
+      if (is_of_later_epoch(record->certificates.highest_qc)) {
+        outdated_epoch_ = get_epoch().number;
+        return log_message(LogLevel::warning,
+                           "the stored certificate of height {} is of an epoch after {}; this validator signs nothing "
+                           "until a peer or epochs_file supplies the proofs",
+                           record->certificates.highest_qc.data.height, get_epoch().number);
+      }
       reset_epoch_state(replica_.chain, *record);
+    }
     is_loaded_ = true;
     roles_->handle_message(*std::exchange(unloaded_state_, std::nullopt), now);
   }
@@ -123,6 +143,8 @@ class EpochSwitcher final : public Component<ConsensusInput> {
   std::unique_ptr<Component<ConsensusInput>> roles_ = make_roles(replica_);
   Metric& epoch_gauge_;
   std::optional<SafetyLoaded> unloaded_state_;
+  SharedEpochs epochs_;                        // Null in epoch 0.
+  std::optional<EpochNumber> outdated_epoch_;  // The last one found to precede the epoch of unloaded_state_.
   bool is_loaded_ = false;
   bool has_seen_closing_certificate_ = false;
   // The latest inputs that the next epoch's roles need too.
