@@ -11,4 +11,4 @@ service has no timeout, so an unreachable NTP server would have kept a restarted
 
 **Tests.** `test_a_core_dump_cannot_hold_the_private_key` checks both settings; no test changes `core_pattern`, which is machine-wide. `test_reload_needs_only_the_shell`, `test_start_waits_a_bounded_time_for_the_clock_and_only_at_boot`. The unit has not run under systemd.
 
-**Cost.** No core dumps. A start in the first minute after boot takes 30 s longer while the clock is not synchronized. At first every start did, and `unit_delays_every_restart` showed a vote after 33 s instead of 3. Under a hard limit of 0, a piped dump still has the registers.
+**Cost.** No core dumps. A start during boot takes 30 s longer while the clock is not synchronized. At first every start did, and `unit_delays_every_restart` showed a vote after 33 s instead of 3. The next version waited only below an uptime of 60 s, and so never on a server that boots slowly; the unit now asks `systemctl is-system-running`. Under a hard limit of 0, a piped dump still has the registers.

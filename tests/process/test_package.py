@@ -83,13 +83,14 @@ def test_reload_needs_only_the_shell(root_directory: Path) -> None:
 
 
 @pytest.mark.parametrize(
-    ("uptime", "is_awaited"), [("7.31", True), ("59.99", True), ("60.00", False), ("905.5", False)]
+    ("state", "is_awaited"), [("initializing", True), ("starting", True), ("running", False), ("degraded", False)]
 )
-def test_start_waits_a_bounded_time_for_the_clock_and_only_at_boot(root_directory, tmp_path, uptime, is_awaited):
+def test_start_waits_a_bounded_time_for_the_clock_and_only_at_boot(root_directory, state, is_awaited):
     launcher, option, script = read_unit_command(root_directory, "ExecStartPre")
     timeout, _, program = script.split()[-3:]
     assert (launcher, timeout, Path(program).name) == ("-+/bin/sh", "timeout", "systemd-time-wait-sync")
     assert Path(program).exists()
-    (tmp_path / "uptime").write_text(f"{uptime} 3.25\n")
-    script = script.replace("/proc/uptime", str(tmp_path / "uptime")).replace(program, "echo awaited")
+    # Like systemctl, the substitute fails in every state but "running".
+    substitute = f"(echo {state}; test {state} = running)"
+    script = script.replace("systemctl is-system-running", substitute).replace(program, "echo awaited")
     assert bool(subprocess.run(["/bin/sh", option, script], capture_output=True, check=False).stdout) == is_awaited
