@@ -106,14 +106,23 @@ TEST(LateLeaderTest, AValidatorThatPausesOnAWideAreaNetworkHandsOverBeforeItsNex
 // The predecessors never get the signatures, so only a view change can end such a term.
 TEST(LateLeaderTest, ALeaderThatAnswersNoProbeIsTimedOutWithin150Ms) {
   RunningCluster run{make_local_options(), 1, 2ms};
-  run.simulator.run_for(1s);
   constexpr HostIndex kLateHost = 9;
+  const ConsensusStatus& status = run.cluster.get_host(0).get_view().consensus;
+  Term announced_term;
+  run.cluster.get_network().set_filter([&](HostIndex sender, HostIndex /*receiver*/, const PeerMessage& message) {
+    const auto* hand_over = find_message<ConsensusPeerMessage, HandOver>(message);
+    if (hand_over != nullptr && sender == kLateHost) announced_term = std::max(announced_term, hand_over->term);
+    return true;
+  });
+  run.simulator.run_for(1s);
+  // A term that the host has already announced needs no probe.
+  ASSERT_TRUE(run.simulator.run_until(
+      [&] { return run.cluster.get_chain().get_term(status.current_height) > announced_term; }, 1s));
   run.cluster.get_network().set_filter([&](HostIndex sender, HostIndex receiver, const PeerMessage& message) {
     if (find_message<ConsensusPeerMessage, HandOver>(message) != nullptr)
       return sender != kLateHost && receiver == kLateHost;
     return sender != kLateHost || find_message<ConsensusPeerMessage, Proposal>(message) == nullptr;
   });
-  const ConsensusStatus& status = run.cluster.get_host(0).get_view().consensus;
   ASSERT_TRUE(run.simulator.run_until([&] { return status.leader == kLateHost; }, 5s));
   EXPECT_TRUE(run.simulator.run_until([&] { return status.leader != kLateHost; }, 150ms));
 }
