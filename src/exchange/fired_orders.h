@@ -5,7 +5,7 @@
 
 namespace furrow::exchange {
 
-// What the resting order of a reduce-only trigger order keeps of it, if the loss budget applies to any of its lots.
+// What the resting order of a reduce-only trigger order keeps of it, if the loss budget can apply to any of its lots.
 struct FiredOrder {
   OrderId order_id;
   std::uint64_t exempt_lots;  // The first lots to fill, which are outside the loss budget.
@@ -14,6 +14,10 @@ struct FiredOrder {
   std::uint16_t trade_key_tag;
   std::uint8_t is_from_trade_key;
   std::uint8_t is_take_profit;
+
+  [[nodiscard]] std::uint64_t count_remaining_exempt_lots(const Order& order) const {
+    return exempt_lots - std::min<std::uint64_t>(exempt_lots, order.filled_lots);
+  }
 };
 static_assert(sizeof(FiredOrder) == 24);
 
@@ -27,10 +31,11 @@ class FiredOrders {
     if (order.is_fired == 0 || records_.get(slot).order_id != order.id) return std::nullopt;
     return records_.get(slot);
   }
-  // Returns how many of the next lots of a budgeted `order` are exempt.
-  [[nodiscard]] std::uint64_t count_exempt_lots(Slot slot, const Order& order) const {
+  // Returns how many of the next lots of a budgeted `order` are exempt, if its account's other fired orders first fill
+  // `used_lots` outside the loss budget.
+  [[nodiscard]] std::uint64_t count_exempt_lots(Slot slot, const Order& order, std::uint64_t used_lots = 0) const {
     const std::optional<FiredOrder> record = order.is_from_trade_key != 0 ? find_record(slot, order) : std::nullopt;
-    return record ? record->exempt_lots - std::min<std::uint64_t>(record->exempt_lots, order.filled_lots) : 0;
+    return record ? std::max(record->count_remaining_exempt_lots(order), used_lots) - used_lots : 0;
   }
   void set_record(Slot slot, const FiredOrder& record) { records_.mutate(slot) = record; }
 

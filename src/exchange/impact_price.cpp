@@ -43,6 +43,7 @@ class ImpactPriceSearch {
   struct CountedFills {
     FillTerms terms;
     Int128 trade_key_loss = 0;
+    std::uint64_t exempt_lots = 0;  // Of fired orders, which share one exemption.
   };
 
   // Follows the queues of the first levels together, so that their cache misses overlap.
@@ -97,12 +98,16 @@ class ImpactPriceSearch {
     const Order& order = get_order(slot);
     const Account& account = state_.accounts.get_account(kNewestLayer, order.account);
     const LotValues values = state_.get_lot_values(order.account, market_);
-    auto& [counted, counted_key_loss] = counted_fills_[order.account.value];
-    const Int128 lots = order.resting_lots;
-    const Int128 price_loss = lots * get_sign(side_) * (order.price.value - values.mark_price);
-    const Int128 fee = apply_rate(lots * order.price.value, state_.config.markets[market_.value].maker_fee_ppm);
-    const FillTerms terms{side_, counted.quantity + order.get_resting_quantity().value,
-                          counted.loss + price_loss + fee};
+    auto& [counted, counted_key_loss, counted_exempt_lots] = counted_fills_[order.account.value];
+    const MarketConfig& config = state_.config.markets[market_.value];
+    const auto compute_terms = [&](Quantity quantity) {
+      const Int128 lots = quantity.value;
+      const Int128 price_loss = lots * get_sign(side_) * (order.price.value - values.mark_price);
+      const Int128 fee = apply_rate(lots * order.price.value, config.maker_fee_ppm);
+      return FillTerms{side_, quantity, price_loss + fee, 0, fee};
+    };
+    const Quantity quantity = order.get_resting_quantity();
+    const FillTerms terms{side_, counted.quantity + quantity.value, counted.loss + compute_terms(quantity).loss};
     const auto get_size = [&] { return state_.positions.get_size(order.account, market_); };
     if (order.is_reduce_only != 0 && terms.quantity > compute_reducible_quantity(get_size(), side_)) return false;
     if (!state_.portfolios.has_free_equity(account, MarginLevel::initial, terms.compute_max_cost(values)) &&
@@ -111,12 +116,13 @@ class ImpactPriceSearch {
     }
     if (order.is_from_trade_key != 0 && has_loss_limit(account)) {
       const LossBudget budget{account, state_.portfolios.compute_risk(account).equity, block_.globals};
-      const FillTerms own_terms{side_, order.get_resting_quantity(), price_loss + fee, 0, fee};
-      const Int128 key_loss =
-          counted_key_loss +
-          compute_budgeted_loss(account, own_terms, 0, state_.config.markets[market_.value], values.mark_price);
+      const std::uint64_t exempt_lots =
+          std::min(quantity.value, state_.fired_orders.count_exempt_lots(slot, order, counted_exempt_lots));
+      const Int128 key_loss = counted_key_loss + compute_budgeted_loss(account, compute_terms(quantity - exempt_lots),
+                                                                       0, config, values.mark_price);
       if (key_loss > budget.get_remaining_amount()) return false;
       counted_key_loss = key_loss;
+      counted_exempt_lots += exempt_lots;
     }
     counted = terms;
     return true;

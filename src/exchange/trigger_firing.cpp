@@ -103,10 +103,13 @@ std::optional<Price> charge_retry(BlockContext& block, AccountHandle account, co
   const OrderPlaced placed = rejection ? OrderPlaced{} : std::get<OrderPlaced>(block.events.back());
   const std::uint64_t open_lots = total_lots - placed.filled_quantity.value - placed.resting_quantity.value;
   if (order.is_exit != 0) update_other_exit(block, account, order, open_lots);
-  if (is_budgeted && order.is_reduce_only != 0 && placed.resting_quantity.value != 0 && block.globals.has_rules(6)) {
-    state.fired_orders.set_record(state.orders.find_by_client_id(kNewestLayer, account.id, order.client_order_id),
-                                  {placed.order_id, exempt.lots, order.max_slippage_ppm, order.trade_key_tag,
-                                   order.is_from_trade_key, order.is_take_profit});
+  if ((is_budgeted || exempt.is_limited != 0) && order.is_reduce_only != 0 && placed.resting_quantity.value != 0 &&
+      block.globals.has_rules(6)) {
+    const Slot order_slot = state.orders.find_by_client_id(kNewestLayer, account.id, order.client_order_id);
+    // Even if all its lots are exempt now, the fills of other fired orders can use up that exemption.
+    state.orders.set_signer_kind(order_slot, true);
+    state.fired_orders.set_record(order_slot, {placed.order_id, exempt.lots, order.max_slippage_ppm,
+                                               order.trade_key_tag, order.is_from_trade_key, order.is_take_profit});
   }
   // A resting remainder has inherited the client order id.
   const bool needs_retry =

@@ -47,6 +47,25 @@ void update_exempt_quantities(State& state, const Order& order, std::uint64_t lo
   }
 }
 
+// Resting fired orders share the exemption too. The owner's `order` has just filled `lots`.
+void update_resting_exempt_lots(BlockContext& block, const Order& order, std::uint64_t lots) {
+  State& state = block.state;
+  for (const Slot slot : block.list_closing_orders(order.account, order.get_market())) {
+    const Order& other = state.orders.get_order(kNewestLayer, slot);
+    std::optional<FiredOrder> record = state.fired_orders.find_record(slot, other);
+    if (!record || record->is_from_trade_key != 0 || other.id == order.id) continue;
+    const std::uint64_t exempt_lots = record->count_remaining_exempt_lots(other);
+    if (order.get_side() != other.get_side()) {
+      const Quantity position =
+          state.positions.get_reducible_quantity(order.account, order.get_market(), other.get_side());
+      record->exempt_lots = other.filled_lots + std::min(exempt_lots + lots, position.value);
+    } else if (order.is_fired != 0) {
+      record->exempt_lots -= std::min(exempt_lots, lots);
+    }
+    state.fired_orders.set_record(slot, *record);
+  }
+}
+
 }  // namespace
 
 void cancel_trigger_order(BlockContext& block, Slot slot, CancelReason reason,
@@ -103,7 +122,10 @@ void resize_exit(BlockContext& block, AccountHandle account, Slot slot, std::uin
 }
 
 void enlarge_trigger_orders(BlockContext& block, AccountHandle account, const Order& order, Quantity quantity) {
-  if (quantity.value == 0 || !block.state.trigger_orders.has_orders(*account.record)) return;
+  if (quantity.value == 0) return;
+  if (order.is_from_trade_key == 0 && block.globals.has_rules(6))
+    update_resting_exempt_lots(block, order, quantity.value);
+  if (!block.state.trigger_orders.has_orders(*account.record)) return;
   if (block.globals.has_rules(6)) update_exempt_quantities(block.state, order, quantity.value);
   if (order.has_exits == 0) return;
   visit_exits(block.state.trigger_orders, order,

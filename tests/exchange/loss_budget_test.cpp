@@ -365,6 +365,48 @@ TEST_F(LossBudgetTest, OwnersStopLossesShareTheirExemption) {
   EXPECT_EQ(count_filled_lots(set_oracle_price(99'900)), kLots);
 }
 
+TEST_F(LossBudgetTest, OwnersRestingStopLimitsShareTheirExemption) {
+  SKIP_UNLESS_RULES_VERSION(6);
+  for (const std::uint64_t order_lots : {kLots / 2, kLots, 3 * kLots / 2}) {
+    for (const std::uint64_t added_lots : {std::uint64_t{0}, kLots / 4}) {
+      SCOPED_TRACE(fmt::format("order_lots={} added_lots={}", order_lots, added_lots));
+      start_with_trade_key();
+      execute_trade(0, 1);
+      for (const std::uint64_t id : {2, 3, 4}) {
+        execute_request(
+            0, {PlaceTriggerOrder{
+                   {0}, Side::sell, TriggerKind::stop_loss, {99'900}, {id}, Quantity{order_lots}, Price{99'000}}});
+      }
+      ASSERT_EQ(count_filled_lots(trade_with_accomplice(Side::buy, kMarkPrice, 4 * kLots)), 4 * kLots);
+      execute_request(0, {SetTradeKeyLossLimit{0}});
+      ASSERT_THAT(select_events<OrderPlaced>(set_oracle_price(99'900)), testing::SizeIs(3));
+      if (added_lots != 0) {
+        execute_request(1, {make_order(2, Side::sell, 98'900, added_lots)});
+        ASSERT_EQ(count_filled_lots(execute_request(0, {make_taker(Side::buy, 98'900, added_lots)})), added_lots);
+      }
+      const std::uint64_t owner_lots = kLots + added_lots;
+      const PlaceOrder fill_or_kill = make_order(3, Side::buy, 99'000, owner_lots + 1'000, TimeInForce::fill_or_kill);
+      EXPECT_EQ(count_filled_lots(execute_request(1, {fill_or_kill})), 0);
+      EXPECT_EQ(count_filled_lots(execute_request(1, {make_taker(Side::buy, 99'000, 5 * kLots)})), owner_lots);
+    }
+  }
+}
+
+TEST_F(LossBudgetTest, ExemptLotsOfARestingStopLimitNeedNoBudgetToSetAFundingPremium) {
+  SKIP_UNLESS_RULES_VERSION(6);
+  start_with_trade_key();
+  execute_trade(0, 1);
+  execute_request(0, {PlaceTriggerOrder{{0}, Side::sell, TriggerKind::stop_loss, {99'900}, {2}, {}, Price{99'000}}});
+  ASSERT_EQ(count_filled_lots(trade_with_accomplice(Side::buy, kMarkPrice, kLots / 100)), kLots / 100);
+  // At the limit price, the trade key's lots lose $9 and the owner's $900.
+  for (const std::uint32_t loss_limit_ppm : {0U, 1'000U}) {
+    execute_request(0, {SetTradeKeyLossLimit{loss_limit_ppm}});
+    set_oracle_price(99'900);
+    for (int count = 0; count < 8; ++count) execute_block();
+    EXPECT_EQ(get_market().predicted_funding_rate_ppm < 0, loss_limit_ppm != 0) << loss_limit_ppm;
+  }
+}
+
 TEST_F(LossBudgetTest, NoDayHasMoreLossesThanTheLimit) {
   SKIP_UNLESS_RULES_VERSION(6);
   config_.markets[0].maker_fee_ppm = config_.markets[0].taker_fee_ppm = 0;

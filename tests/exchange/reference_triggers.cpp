@@ -206,6 +206,20 @@ void ReferenceModel::add_exit_lots(const ModelOrder& entry, std::uint64_t lots) 
   if (rules_version_ >= 6 && lots > 0) {
     for (const TriggerId id : list_triggers(entry.account, entry.market))
       update_exempt_lots(triggers_[id], entry, lots);
+    for (const ModelOrder& other : list_closing_orders(entry.account, entry.market)) {
+      if (entry.is_from_trade_key || other.order_id == entry.order_id || !other.trigger || !other.trigger->exempt_lots)
+        continue;
+      ModelTrigger trigger = *other.trigger;
+      Integer remaining_lots = std::max<Integer>(*trigger.exempt_lots - other.filled_quantity.value, 0);
+      if (other.side != entry.side) {
+        remaining_lots =
+            std::min<Integer>(remaining_lots + lots, get_reducible_lots(other.account, other.market, other.side));
+      } else if (entry.is_fired) {
+        remaining_lots -= lots;
+      }
+      trigger.exempt_lots = remaining_lots + other.filled_quantity.value;
+      orders_.at(other.order_id).trigger = std::make_shared<const ModelTrigger>(trigger);
+    }
   }
   for (const TriggerId id : list_exits(entry.bracket_number)) resize_exit(id, triggers_[id].quantity.value() + lots);
 }
@@ -272,8 +286,11 @@ bool ReferenceModel::fire_trigger(TriggerId trigger_id) {
         return remainder != nullptr && remainder->reason == CancelReason::trade_key_loss_limit;
       });
   request_ = nullptr;
-  if (rules_version_ >= 6 && is_budgeted && order.is_reduce_only && placed.resting_quantity.value > 0)
+  if (rules_version_ >= 6 && (is_budgeted || order.exempt_lots) && order.is_reduce_only &&
+      placed.resting_quantity.value > 0) {
     orders_.at(placed.order_id).trigger = std::make_shared<const ModelTrigger>(order);
+    orders_.at(placed.order_id).is_from_trade_key = true;
+  }
   if (rules_version_ >= 6 ? quantity.value == 0 || placed.resting_quantity.value > 0 : !exceeds_budget) return true;
   if (order.exempt_lots) order.exempt_lots = std::max<Integer>(*order.exempt_lots - placed.filled_quantity.value, 0);
   const bool must_wait = rules_version_ >= 6 && is_blocked(terms);

@@ -13,7 +13,7 @@ from tools.checker.market_data import summarize_market_data
 from tools.checker.proofs import Chain
 from tools.checker.replay import summarize_chain
 
-BRACKET_MARKET, COMMAND_MARKET, LIMIT_MARKET, TRADE_KEY_MARKET, STATUS_MARKET, EXEMPT_MARKET = range(6)
+BRACKET_MARKET, COMMAND_MARKET, LIMIT_MARKET, TRADE_KEY_MARKET, STATUS_MARKET, EXEMPT_MARKET, SHARED_MARKET = range(7)
 
 
 def publish_price(localnet, client, market, price):
@@ -145,6 +145,26 @@ def test_resting_stop_limit_fills_the_owners_lots_and_keeps_a_stop_for_a_trade_k
     assert [(order.trigger_price, order.quantity) for order in account.trigger_orders] == [(98_999, 40_000)]
     assert client.fetch_order_status(7).status == "waiting"
     assert [row.filled_quantity for row in client.iterate_order_history(market) if row.trigger] == [7_500, 2_500]
+
+
+def test_resting_stop_limits_share_the_owners_exempt_lots(shared_localnet, client, key, unused_keys):
+    market, trade_key, other = client.get_market(SHARED_MARKET), furrow.generate_key(), unused_keys.pop()
+    client.execute_actions(market.make_order("sell", "1000", "5"), key=other)
+    stops = [
+        market.make_trigger_order("stop_loss", "sell", "990", quantity="1", limit_price="970", client_order_id=order_id)
+        for order_id in (7, 8, 9)
+    ]
+    actions = market.make_order("buy", "1000", "1"), furrow.AddTradeKey(trade_key.public_key), *stops
+    shared_localnet.wait_until_ready(client.execute_actions(*actions).raise_for_rejection().height)
+    client.execute_actions(market.make_order("buy", "1000", "4"), key=trade_key.as_trade_key(key.public_key))
+    client.execute_actions(furrow.SetTradeKeyLossLimit(0))
+    publish_price(shared_localnet, client, market, "990")
+    wait_until(lambda: client.fetch_order(9), "the orders rest")
+    client.execute_actions(market.make_order("sell", "960", "0.5"), key=other).raise_for_rejection()
+    client.execute_actions(market.make_order("buy", "960", "0.5")).raise_for_rejection()
+    for quantity, expected_size in (("1.6", 55_000), ("1.5", 40_000), ("0.1", 40_000)):
+        client.execute_actions(market.make_order("buy", "970", quantity, time_in_force="fill_or_kill"), key=other)
+        assert [position.size for position in client.fetch_account().positions] == [expected_size]
 
 
 def test_commands_place_show_and_cancel_trigger_orders(shared_localnet, client, key_file):

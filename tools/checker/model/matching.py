@@ -1,5 +1,6 @@
 """Matching, the fill check and the review after fills."""
 
+from collections import Counter
 from collections.abc import Iterator
 from copy import copy
 from dataclasses import dataclass, field, replace
@@ -177,10 +178,12 @@ class Matching(Resting, LossBudget):
         accounts: dict[int, Account] = {}
         match = start_trade(_copy_order(order, accounts, market))
         visited_ids: set[int] = set()
+        used_exempt_lots: Counter[int] = Counter()  # By account id.
 
         def iterate_makers() -> Iterator[Order]:
             for resting_order in self.iterate_makers(order.market, order.side, match.price):
                 maker = _copy_order(resting_order, accounts, market)
+                maker.exempt_lots -= used_exempt_lots[maker.account.id]
                 visited_ids.add(maker.id)
                 while maker.open_quantity:
                     yield maker
@@ -188,6 +191,8 @@ class Matching(Resting, LossBudget):
         for maker, reason in islice(self.iterate_steps(match, iterate_makers()), max_step_count):
             if not reason:
                 lots = get_fill_lots(maker, match.taker)
+                if maker.is_fired and (not maker.is_from_trade_key or maker.count_exempt_lots()):
+                    used_exempt_lots[maker.account.id] += lots
                 for party, fee_ppm in ((maker, match.maker_fee_ppm), (match.taker, match.taker_fee_ppm)):
                     self.charge_loss_budget(party, maker.price, lots, fee_ppm)
                     self.apply_fill(party, maker.price, lots, apply_rate(lots * maker.price, fee_ppm))

@@ -103,7 +103,7 @@ class Prices(Matching):
             orders = (order for order in orders if not self.try_detach_order(order))
         missing_notional = self.convert_micros(market.config["impact_notional_micros"])
         counted: dict[int, tuple[int, int]] = {}  # The lots and their loss, by account id.
-        key_losses: dict[int, int] = {}
+        key_losses: dict[int, tuple[int, int]] = {}  # The budgeted loss and the exempt lots, by account id.
         prices = set()
         for order in islice(orders, MAX_SAMPLED_ORDER_COUNT):
             lots = order.open_quantity
@@ -114,11 +114,14 @@ class Prices(Matching):
             if exceeds_position or self.check_fillable(order) or not self.can_bear_loss(order, total_lots, loss):
                 continue
             if is_budgeted(order):
-                key_loss = key_losses.get(order.account.id, 0)
-                key_loss += compute_budgeted_loss(order, order.price, lots, market.config["maker_fee_ppm"], True)
+                key_loss, used_lots = key_losses.get(order.account.id, (0, 0))
+                exempt_lots = clamp_value(order.count_exempt_lots() - used_lots, 0, lots)
+                key_loss += compute_budgeted_loss(
+                    order, order.price, lots - exempt_lots, market.config["maker_fee_ppm"], True
+                )
                 if not self.has_loss_budget(order.account, key_loss):
                     continue
-                key_losses[order.account.id] = key_loss
+                key_losses[order.account.id] = key_loss, used_lots + exempt_lots
             counted[order.account.id] = total_lots, loss
             prices.add(order.price)
             missing_notional -= lots * order.price

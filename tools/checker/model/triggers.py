@@ -261,9 +261,23 @@ class Triggers(Orders):
                 change = growth if growth > 0 or order.is_fired else 0
                 trigger.exempt_lots = clamp_value(trigger.exempt_lots + change, 0, min(position, MAX_QUANTITY))
 
+    def update_resting_exempt_lots(self, order: Order, lots: int) -> None:
+        if order.is_from_trade_key and order.filled_quantity > order.exempt_lots:
+            return
+        for other in self.list_closing_orders(order.account, order.market):
+            if other is order or other.id not in self.fired_triggers or self.fired_triggers[other.id].is_from_trade_key:
+                continue
+            remaining_lots = max(0, other.exempt_lots - other.filled_quantity)
+            if other.side != order.side:
+                position = order.account.get_reducible(order.market, other.side)
+                other.exempt_lots = other.filled_quantity + min(remaining_lots + lots, position)
+            elif order.is_fired:
+                other.exempt_lots -= min(remaining_lots, lots)
+
     def add_exit_lots(self, entry: Order, lots: int) -> None:
         if self.rules_version >= 6 and lots:
             self.update_exempt_lots(entry, lots)
+            self.update_resting_exempt_lots(entry, lots)
         for trigger in self.list_exits(entry.account, entry.market.index, entry.bracket_number):
             self.resize_exit(trigger, trigger.info["quantity"] + lots)
 
@@ -326,7 +340,9 @@ class Triggers(Orders):
                 self.resize_exit(other, quantity)
             else:
                 self.cancel_trigger(other, "exit_fired")
-        if self.rules_version >= 6 and self.is_signed_by_trade_key and info["is_reduce_only"] and resting_quantity:
+        can_need_budget = self.is_signed_by_trade_key or trigger.exempt_lots is not None
+        if self.rules_version >= 6 and can_need_budget and info["is_reduce_only"] and resting_quantity:
+            self.orders[self.last_order_id].is_from_trade_key = True
             self.orders[self.last_order_id].exempt_lots = trigger.exempt_lots or 0
             self.fired_triggers[self.last_order_id] = trigger
         blocked_ends = EVENT["RemainderCancelled"], CANCEL_REASON["trade_key_loss_limit"]
