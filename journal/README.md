@@ -27,6 +27,8 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [wide-area-rounds](wide-area-rounds.md) | On a wide-area network votes go to all and leaders propose early; longer terms gain nothing. | Current |
 | [paced-proposals](paced-proposals.md) | Real TCP matches the simulator; early proposals leave just in time; what 300 and 1,000 validators need. | Current |
 | [skipping-terms](skipping-terms.md) | A certificate that only moves the term skips those that the previous epoch has used. | Current |
+| [late-leaders](late-leaders.md) | A quorum takes the term of a leader that answers no probe. | Current |
+| [median-round](median-round.md) | Serial uploads, not relays or pacing, set the median round on one site. | Current |
 
 ## Mempool
 
@@ -35,16 +37,18 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [request-routes](request-routes.md) | Requests travel inline at moderate load, and in broadcast batches above it. | Partly superseded by [admission-window](admission-window.md) and [overdue-batches](overdue-batches.md) |
 | [batch-timing](batch-timing.md) | Batches are sealed just in time, and popular validators use relays. | Partly superseded by [request-routes](request-routes.md) and [admission-window](admission-window.md) |
 | [admission-window](admission-window.md) | The admission window is the peak commit rate times a target delay. | Partly superseded by [overload-detection](overload-detection.md) |
-| [overload-detection](overload-detection.md) | The window narrows only while clients offer more than commits, and slow rounds get one batch per author. | Current |
+| [overload-detection](overload-detection.md) | The window narrows only while clients offer more than commits, and slow rounds get one batch per author. | Partly superseded by [two-admission-windows](two-admission-windows.md) |
 | [admission-control](admission-control.md) | The admission window followed the capacity that validators reported. | Superseded by [admission-window](admission-window.md) |
 | [capacity-tail](capacity-tail.md) | Hints start earlier, and a slow validator sent its clients elsewhere. | Partly superseded by [admission-window](admission-window.md), [lagging-nodes](lagging-nodes.md) and [block-order](block-order.md) |
 | [overdue-batches](overdue-batches.md) | Voters refuse a block that omits a batch which a quorum reports as overdue. | Current |
 | [shared-signature-checks](shared-signature-checks.md) | Under load, f + 1 peers' claims replace a validator's own signature checks. | Current |
 | [flooding-validators](flooding-validators.md) | Each peer's messages are limited, and an author is deferred only after fetches under more than f leaders. | Current |
 | [mempool-cost-bounds](mempool-cost-bounds.md) | Every cost that a peer can cause has a budget. | Current |
-| [admission-by-leader-delay](admission-by-leader-delay.md) | The admission window against additive increase and multiplicative decrease. | Current |
+| [admission-by-leader-delay](admission-by-leader-delay.md) | The admission window against additive increase and multiplicative decrease. | Partly superseded by [two-admission-windows](two-admission-windows.md) |
 | [latency-scenario](latency-scenario.md) | Batches on wide-area networks come from nearby peers. | Current |
 | [risk-reducing-requests](risk-reducing-requests.md) | Which requests pass an overload and a nearly full disk, and how signers share the reserves. | Current |
+| [two-admission-windows](two-admission-windows.md) | A shared window holds the target delay, and each validator's own window carries its load through stalls. | Current |
+| [starved-routes](starved-routes.md) | Validators leave the broadcast route at once, and a starved one takes claims. | Current |
 
 ## Exchange
 
@@ -94,6 +98,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [flat-rules](flat-rules.md) | Flat indexes for the rules. | Current |
 | [state-regressions](state-regressions.md) | Profiles of the preload, the restore, memory and capacity, and what they removed. | Current |
 | [derived-state-checks](derived-state-checks.md) | Tests run with 3-bit hashes, and recompute each cached value. | Current |
+| [execution-cost](execution-cost.md) | Derived tables are packed, and unchanged book sides are not copied. Pipelined prefetching and profile-guided builds gain little. | Current |
 
 ## Storage and sync
 
@@ -131,6 +136,8 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [query-timings](query-timings.md) | What each query costs on a million blocks, and in each client. | Current |
 | [queue-limits](queue-limits.md) | Limits on the queues between threads. | Current |
 | [history-rows](history-rows.md) | A row of a history reads a few indexed blocks, whatever its age. | Current |
+| [fewer-wakeups](fewer-wakeups.md) | A thread with spare time runs short work itself instead of waking another. | Current |
+| [background-work](background-work.md) | Compaction and snapshots slow down while a round's threads wait for cores, and a throttled node runs on one core. | Current |
 
 ## Clients
 
@@ -142,7 +149,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [client-tls](client-tls.md) | TLS for the client commands. | Current |
 | [cpp-client-sessions](cpp-client-sessions.md) | Sessions in the C++ client. | Current |
 | [python-sessions](python-sessions.md) | Sessions in the Python client. | Current |
-| [session-resends](session-resends.md) | Gateways report skips, and a session moves only if its endpoint is worse than the others. | Current |
+| [session-resends](session-resends.md) | Gateways report skips, and a session moves only if its endpoint is worse than the others. | Partly superseded by [two-admission-windows](two-admission-windows.md) |
 | [python-verified-reads](python-verified-reads.md) | The Python client verifies what it reads. | Current |
 | [typescript-client](typescript-client.md) | The TypeScript client's signatures. | Current |
 | [stalled-cancels](stalled-cancels.md) | Cancels of an account without allowance. | Current |
@@ -174,6 +181,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [release-0.4.0-cost](release-0.4.0-cost.md) | Release 0.4.0 against 0.3.0. | Current |
 | [release-0.5.0-checks](release-0.5.0-checks.md) | Old bug reproductions, chains and programs against release 0.5.0. | Current |
 | [no-divergence-at-scale](no-divergence-at-scale.md) | No validator of 100 diverges at 100,000 orders/s or with 20 million resting orders. | Current |
+| [time-at-full-size](time-at-full-size.md) | Where the time goes on 100 validators, before and after the changes of release 0.6.0. | Current |
 
 ## Bugs
 
@@ -435,7 +443,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [waiting-trigger-order-not-found](bugs/waiting-trigger-order-not-found.md) | A waiting stop-loss "did not exist" |
 | [command-misnamed-two-outcomes](bugs/command-misnamed-two-outcomes.md) | The command called an answer under newer rules false, and omitted a renewed cancel's ids |
 | [core-dumps-and-the-unit](bugs/core-dumps-and-the-unit.md) | A piped core dump held the private key, and the unit relied on procps and on an idle target |
-| [empty-disk-votes-in-two-epochs](bugs/empty-disk-votes-in-two-epochs.md) | A validator with an empty disk can vote at one height in two epochs |
+| [empty-disk-votes-in-two-epochs](bugs/empty-disk-votes-in-two-epochs.md) | A validator with an empty disk could vote at one height in two epochs |
 | [endless-answers-held-queries](bugs/endless-answers-held-queries.md) | Endless answers held queries |
 | [missed-epochs-left-no-link](bugs/missed-epochs-left-no-link.md) | A node that had missed its peers' new keys or addresses never connected again |
 | [npm-test-used-a-stale-build](bugs/npm-test-used-a-stale-build.md) | `npm test` failed once in one of its tests |
@@ -445,3 +453,33 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [batch-dropped-cancel-after-other-request](bugs/batch-dropped-cancel-after-other-request.md) | A failed batch request lost its cancels after a request outside the batch |
 | [blocked-liquidation-delays-all-marks](bugs/blocked-liquidation-delays-all-marks.md) | A liquidation behind cancelled orders delays all mark prices |
 | [split-stop-limit-drops-lots](bugs/split-stop-limit-drops-lots.md) | A resting split stop-limit drops a trade key's lots |
+| [ccxt-trade-download-was-quadratic](bugs/ccxt-trade-download-was-quadratic.md) | A download of `fetchMyTrades` took quadratic time |
+| [censor-led-again-before-its-demotion](bugs/censor-led-again-before-its-demotion.md) | A censor led again before its demotion |
+| [connecting-peer-counted-as-holder](bugs/connecting-peer-counted-as-holder.md) | A connecting peer counted as a holder of the history |
+| [damaged-epochs-file-was-silent](bugs/damaged-epochs-file-was-silent.md) | Damage to the epochs file was not logged |
+| [early-replacement-retired-last-holders](bugs/early-replacement-retired-last-holders.md) | A faulty leader could replace the last holders of the history |
+| [follower-collapsed-after-a-flood](bugs/follower-collapsed-after-a-flood.md) | A follower collapsed after a flood |
+| [gap-made-results-unverifiable](bugs/gap-made-results-unverifiable.md) | A gap in the history made older results unverifiable |
+| [lagging-peer-held-back-pruning](bugs/lagging-peer-held-back-pruning.md) | One lagging peer made every validator exceed its retention |
+| [lagging-validator-resent-its-branch](bugs/lagging-validator-resent-its-branch.md) | A lagging validator sent its whole branch to execution again after each commit |
+| [lost-epoch-proofs-discarded-locks](bugs/lost-epoch-proofs-discarded-locks.md) | A validator that had lost epoch proofs discarded its lock and signed in a closed epoch |
+| [old-certificates-after-a-pause](bugs/old-certificates-after-a-pause.md) | Old certificates got orders accepted without a quorum |
+| [one-client-lifted-the-throttle](bugs/one-client-lifted-the-throttle.md) | One client lifted the throttle from all flooders |
+| [paused-validator-refused-its-clients](bugs/paused-validator-refused-its-clients.md) | After a pause, a validator refused its clients for a minute |
+| [promoted-follower-stopped-its-downstream](bugs/promoted-follower-stopped-its-downstream.md) | A follower did not start once its upstream follower had become a validator |
+| [proof-parts-took-a-round-trip-each](bugs/proof-parts-took-a-round-trip-each.md) | A large account could not be read over a long round trip |
+| [race-in-a-copy-of-the-catalog](bugs/race-in-a-copy-of-the-catalog.md) | A copy of the catalog was changed after its original was released |
+| [refused-cancel-stalled-its-session](bugs/refused-cancel-stalled-its-session.md) | A refused cancel stalled its session |
+| [released-state-called-a-fill-expired](bugs/released-state-called-a-fill-expired.md) | A validator without its state reported a committed fill as expired |
+| [repeated-cancels-exhausted-disk-reserve](bugs/repeated-cancels-exhausted-disk-reserve.md) | Repeated cancels of one order used up a nearly full disk |
+| [resting-stop-limits-multiplied-the-exemption](bugs/resting-stop-limits-multiplied-the-exemption.md) | Several resting stop-limits each kept the whole exemption |
+| [restores-held-several-states](bugs/restores-held-several-states.md) | A node that downloaded a snapshot held two or three states |
+| [rotation-renewed-budgets](bugs/rotation-renewed-budgets.md) | A sole operator's key rotation renewed its budgets |
+| [signature-queue-held-requests-for-seconds](bugs/signature-queue-held-requests-for-seconds.md) | The gateway's signature queue held requests for seconds |
+| [slow-links-stopped-commits](bugs/slow-links-stopped-commits.md) | A sudden loss of bandwidth stopped commits |
+| [stalled-needed-voter](bugs/stalled-needed-voter.md) | A needed voter that stalls gets orders refused |
+| [starved-validator-repeated-snapshots](bugs/starved-validator-repeated-snapshots.md) | A starved validator downloaded snapshot after snapshot |
+| [successor-led-two-terms-in-a-row](bugs/successor-led-two-terms-in-a-row.md) | A successor led two terms in a row |
+| [torn-archive-reported-as-damage](bugs/torn-archive-reported-as-damage.md) | A power loss during compaction was reported as a damaged archive |
+| [validator-without-a-vote-looked-silent](bugs/validator-without-a-vote-looked-silent.md) | A validator without a vote looked silent |
+| [waiting-replacement-refused-orders](bugs/waiting-replacement-refused-orders.md) | A validator refused all orders while its replacement waited |
