@@ -85,9 +85,10 @@ def test_a_quorum_without_epochs_files_keeps_its_locks_and_waits_for_the_proofs(
     for validator in damaged_validators:
         (validator.data_directory / "epochs").unlink()
         validator.restart_process()
+    # A quorum has voted in epoch 1, but one slow validator may not have.
     wait_until(
-        lambda: all("is of an epoch after 0" in validator.log_file.read_text() for validator in damaged_validators),
-        "each validator waits for the proofs",
+        lambda: sum("is of an epoch after 0" in node.log_file.read_text() for node in damaged_validators) >= 2,
+        "two validators wait for the proofs",
     )
     intact.restart_process()
     expect_epoch(intact, 1)
