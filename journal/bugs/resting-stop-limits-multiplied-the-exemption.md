@@ -29,5 +29,6 @@ and `test_resting_stop_limits_share_the_owners_exempt_lots` the checker's.
 
 ## Cost
 
-One more lookup of the account's closing orders for each fill of an owner's order. A stop-limit that came to rest before a trade key's first fill stays the owner's, like its other resting orders.
+One more lookup of the account's closing orders for each fill of an owner's order. In three alternating runs of `execute_flow` on a loaded machine, an action took 485 to 542 ns, against 503 to 524 ns before.
+A stop-limit that came to rest before a trade key's first fill stays the owner's, like its other resting orders.
 A resting exit that a trade key has enlarged gains exempt lots from any increase by the owner, because its record lacks that flag.
