@@ -16,4 +16,4 @@ The second is a loss of quorum with one faulty validator, for which `refusal_wit
 
 **Bound.** A stall of under 1 s gets no order refused. A longer one costs the orders from 850 ms after its start until its end. A refused order never executes, and can be sent again.
 
-**Test.** The test above checks both bounds. `slow_machines` and `slow_quorum` now fail for any refusal outside a second without a commit, and for more than 1% in all. Before, they allowed 0.1% for any reason.
+**Test.** The test above checks both bounds. `slow_machines` and `slow_quorum` now fail for any refusal outside a second without a commit, and for more than 0.1% in all, which about 5% of their seeds exceed.

@@ -131,6 +131,13 @@ TEST_F(RollingUpgradeTest, AWaitingActivationOutlastsTheKeyOfASurplusSigner) {
   cluster.expect_progress("the activation", 10s, [&] { return get_active_version() == kNextVersion; });
 }
 
+TEST_F(RollingUpgradeTest, AReplacementJustAfterRestartsWaitsAtMostEightSeconds) {
+  install_programs({0, 1, 2, 3}, kNextVersion);
+  Operators::submit_change(cluster.get_host(0), operators.sign_key_change(6, true));
+  run.simulator.run_for(8s);
+  EXPECT_EQ(cluster.get_epochs().get_latest_number(), 1U);
+}
+
 // Expected to fail: a known issue. Hosts 5 and 6 are faulty and host 4 is outdated, so more than f do not vote.
 TEST_F(RollingUpgradeTest, FalseSignalsAndAnOutdatedValidatorFailNoTerm) {
   install_programs({0, 1, 2, 3}, kNextVersion);

@@ -75,7 +75,7 @@ OpenLoopLoad::Report run_slow_quorum(Cluster& cluster, const SlowQuorum& options
 }
 
 void check_service(Simulator& simulator, const OpenLoopLoad::Report& report) {
-  if (report.refused_count > report.stall_refused_count || report.refused_count * 100 > report.submitted_count ||
+  if (report.refused_count > report.stall_refused_count || report.refused_count * 1'000 > report.submitted_count ||
       report.uncommitted_count > 0 ||
       std::max(report.max_latency_ms, report.max_commit_gap_ms) > kResumeTimeout / 1ms) {
     simulator.report_violation("liveness: with slow voters, {}", format_report(report));
