@@ -16,6 +16,9 @@ A record lasts 1 s from its last new number, and at most 5 s. With a fixed secon
 
 A record belongs to one connection or address, so forging or replaying a session's requests affects no other client. The time for which the load generator holds a request still counts as its latency.
 
+At first the gateway knew a connection by its memory address, which later connections reuse. `closed_connection_gets_other_session_refused` used that to get 42 of another trader's 217 cancels refused.
+It now uses the connection's unique key and its forwarded address (`AdmissionPolicyTest.LaterConnectionDoesNotInherit...`).
+
 The first two fixes alone left a p99 of 5.4 s; [the window](../two-admission-windows.md) was the larger cause.
 
 ## The second attempt

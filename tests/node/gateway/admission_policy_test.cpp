@@ -68,6 +68,26 @@ TEST_F(AdmissionPolicyTest, RefusesTheRequestThatWaitsForARefusedOne) {
   EXPECT_EQ(submit_request(other_client, successor), std::nullopt);
 }
 
+// The allocator gives a closed connection's memory to a later one.
+TEST_F(AdmissionPolicyTest, LaterConnectionDoesNotInheritTheRefusalsOfAClosedOne) {
+  constexpr std::uint64_t kConnectionCount = 20;
+  set_allowance(2 * kConnectionCount);
+  const auto make_orders = [&](std::size_t count, exchange::Sequence sequence) {
+    std::vector<exchange::Action> actions{count, exchange::PlaceOrder{}};
+    actions.emplace_back(sequence);
+    return sign_request(validator.get_chain().get_id(), {trader_key, {}, 0, read_unix_time_ms() + 30'000, actions},
+                        get_test_signer(FakeValidator::kTraderIndex));
+  };
+  for (std::uint64_t index = 0; index < kConnectionCount; ++index) {
+    TestWebSocket other_client{port};
+    EXPECT_EQ(submit_request(other_client, make_orders(200, {20, 0})), ErrorCode::rate_limited);
+  }
+  for (std::uint64_t index = 0; index < kConnectionCount; ++index) {
+    TestWebSocket other_client{port};
+    EXPECT_EQ(submit_request(other_client, make_orders(1, {30 + index, 20})), std::nullopt);
+  }
+}
+
 TEST_F(AdmissionPolicyTest, OnlyAClientWithFewUndecidedRequestsIsSmall) {
   TestWebSocket flooding_client{port};
   for (int count = 0; count < 12; ++count) {

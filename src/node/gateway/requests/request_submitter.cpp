@@ -10,7 +10,7 @@ constexpr std::size_t kMaxMalformedRequestsPerFrame = 256;
 
 // A refused request's signature may be unchecked, so each connection is a source of SessionRefusals.
 std::size_t hash_connection(const Submission& submission) {
-  return std::hash<SharePointer>{}(submission.client->get_share());
+  return submission.client->get_share()->get_connection_hash();
 }
 
 }  // namespace

@@ -73,7 +73,8 @@ class Share : public std::enable_shared_from_this<Share> {
   void set_forwarded_address(const std::string& address);
   // Of the peer's address together with the forwarded one.
   [[nodiscard]] std::size_t get_address_hash() const { return parent_->parent_->path_hash_; }
-  // Unique among the last 2^32 nodes of this process.
+  // Unlike the node's memory address, no later connection has it. It changes with the forwarded address.
+  [[nodiscard]] std::size_t get_connection_hash() const { return path_hash_ ^ get_address_hash(); }
   // Only the first account counts.
   void set_account(std::uint64_t account);
 
