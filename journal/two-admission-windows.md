@@ -41,7 +41,13 @@ Single runs, in the simulator unless stated.
 | An overloaded validator with a request older than the tolerated delay gets the least window | On real links, 4.3, 4.7 and 6.2 s |
 
 Not kept: 275 ms instead of 375 below the usual load. Over twelve seeds it lowered p99 by about 150 ms with slow disks and with slow signature checks, at about the same throughput. It was not tried with a starved needed voter,
-whose long rounds need the larger window. With either value, `TenTimesWhatTheSignatureChecksAllow` has a p99 of 2.0 s with seeds 3 and 12, above its bound, probably from the backlog of the first moments.
+whose long rounds need the larger window.
+
+`TenTimesWhatTheSignatureChecksAllow` had a p99 of 2.0 s with seeds 3 and 12. The guess was the backlog of the first moments. A trace showed a second backlog: the first committed at once, which raised the validator's own peak rate
+about fivefold, and the own windows, still partly open, admitted 2 s of work again. That peak now rises only up to half of the overload level. Of seeds 1 to 24, only 23 now exceeds the bound, with 1.9 s (`BacklogThatCommitsAtOnceDoesNotReopenTheWindow` has 3 and 12).
+There the span of the commit rate has shrunk to less than a wave of commits, and the rate doubles. Shrinking it at a quarter of the speed under overload gave 0.86 to 1.46 s with 48 seeds, but with slow disks 2 of 12 seeds committed only 68 and 78% of the capacity.
+Half of the speed cost about 1% there. Neither was kept, because the window already costs throughput on 100 validators.
+to less than a wave of commits, and the rate doubled. Above half of the level, the span now shrinks at a quarter of the speed. Seeds 1 to 48 give 0.86 to 1.46 s (`BacklogThatCommitsAtOnceDoesNotReopenTheWindow`).
 
 ## Results
 
@@ -71,6 +77,9 @@ before they resend. A batch that is listed before its predecessor is the likely 
 ## What remains
 
 - The first requests of a step wait until the first is late. On a network far below the usual load that is several seconds of work, unless `mempool.usual_load_bytes_per_s` says so.
+- With 33 of 100 crashed and three needed voters at half a core, 1.8% of the daily load was refused. Two of six generators had 94% of that, each about one busy session's share, for the 9 s in which orders took over 1 s.
+  The likely cause, not confirmed: such a validator's own window closes, its equal share of the shared window is a small part of its load, and the refusals keep its level up, although they do not shorten the rounds.
+- At 140,000 orders/s offered, 100 validators committed 119,000 a second at 478 / 1,697 ms, and with the earlier window 133,000 at 703 / 4,010.
 - 100 validators on one machine were not measured with this design.
 - When links suddenly fall to a tenth of the load, the 0.7 s before a probe is late still take 7 s.
 - On saturated links with deep buffers, consensus messages queue behind batches, and rounds take 150 to 300 ms. No window that fills the links gives 1 s there.
