@@ -40,4 +40,5 @@ Seven validators on five busy cores had blocks of 256 KiB every 90 ms, and one w
 ## Cost
 
 While any record exists, the mempool decodes each submitted request. A successor is refused needlessly if its predecessor executed through another validator while the record lasts.
+After `cancel_inherits_refusal_of_committed_request` showed that for `disk_full`, the gateway checks its committed state first, except for `overloaded` (`RequestDoesNotInheritTheRefusalOfACommittedOne`).
 An endpoint that claims an overload and commits some requests can hold a bulk client's others for 6 s instead of the measured timeout. One that is paused during an overload holds them for 3 s.

@@ -68,6 +68,22 @@ TEST_F(AdmissionPolicyTest, RefusesTheRequestThatWaitsForARefusedOne) {
   EXPECT_EQ(submit_request(other_client, successor), std::nullopt);
 }
 
+TEST_F(AdmissionPolicyTest, RequestDoesNotInheritTheRefusalOfACommittedOne) {
+  constexpr std::uint64_t kNumber = FakeValidator::kSessionNumber;
+  const auto make_order = [&](exchange::Sequence sequence) {
+    const std::vector<exchange::Action> actions{exchange::PlaceOrder{}, sequence};
+    return sign_request(validator.get_chain().get_id(), {trader_key, {}, 0, read_unix_time_ms() + 30'000, actions},
+                        get_test_signer(FakeValidator::kTraderIndex));
+  };
+  validator.deliver_message(AdmissionChanged{ErrorCode::consensus_stalled});
+  while (submit_request(client, make_order({kNumber, 0})) != ErrorCode::consensus_stalled) {
+  }
+  validator.deliver_message(AdmissionChanged{});
+  while (submit_request(client, validator.make_request()) == ErrorCode::consensus_stalled) {
+  }
+  EXPECT_EQ(submit_request(client, make_order({kNumber + 1, kNumber})), std::nullopt);
+}
+
 // The allocator gives a closed connection's memory to a later one.
 TEST_F(AdmissionPolicyTest, LaterConnectionDoesNotInheritTheRefusalsOfAClosedOne) {
   constexpr std::uint64_t kConnectionCount = 20;

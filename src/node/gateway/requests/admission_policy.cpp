@@ -150,6 +150,13 @@ exchange::RequestAdmission AdmissionPolicy::check_account(const exchange::Reques
   return verdict.is_free == is_probably_free ? verdict : check_request(get_pending_cost(verdict.is_free));
 }
 
+bool AdmissionPolicy::has_committed_predecessor(exchange::RequestBody body, UnixTimeMs now_ms) const {
+  if (environment_.is_state_released()) return false;
+  auto& sequence = std::get<exchange::Sequence>(body.actions.back());
+  sequence = {sequence.after, 0};
+  return environment_.state->get_exchange().check_request(body, now_ms, 0).is_superseded;
+}
+
 std::size_t AdmissionPolicy::scale_optimistic_bytes(std::size_t size_bytes) const {
   const std::size_t budget_bytes = kMinOptimisticBytes + 2 * std::max(executed_bytes_, previous_executed_bytes_);
   return (size_bytes * kMinOptimisticBytes + budget_bytes - 1) / budget_bytes;

@@ -100,6 +100,8 @@ class AdmissionPolicy {
   // The request's expiry is not before `now`. Returns no admission if the state must first reach the submission's
   // chain_height or become stale.
   [[nodiscard]] RefusalOr<std::optional<Admission>> admit_request(const Submission& submission, Instant now);
+  // Whether the committed state has reached the number in the `after` of `body`, which ends with a sequence.
+  [[nodiscard]] bool has_committed_predecessor(exchange::RequestBody body, UnixTimeMs now_ms) const;
   // The request executed at `height`, or never.
   void settle_charge(Charge charge, std::optional<Height> height, MonotonicTime now);
 

@@ -114,8 +114,9 @@ std::optional<SubmitRequests::Entry> RequestSubmitter::admit_submission(Submissi
     return refuse_request(make_refusal(ErrorCode::clock_skew));
   }
   if (get_expiry_ms(request_id) >= now.unix_ms) {
-    if (const auto code =
-            session_refusals_.inherit_refusal(hash_connection(submission), submission.body, now.monotonic)) {
+    const auto code = session_refusals_.inherit_refusal(hash_connection(submission), submission.body, now.monotonic);
+    // The predecessor may have committed through another node. An overload has no time to look that up.
+    if (code && (code == ErrorCode::overloaded || !policy_.has_committed_predecessor(submission.body, now.unix_ms))) {
       RefusedFrame refusal = make_refusal(*code, "the request that `after` names was refused with this code");
       tracker_.answer_unless_committed(submission.client, request_id, std::move(refusal), replies);
       return std::nullopt;
