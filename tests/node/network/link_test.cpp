@@ -72,6 +72,16 @@ TEST(LinkTest, EveryConnectTimeoutExceedsTheRoundTripOfTheGenesis) {
   }
 }
 
+TEST(LinkTest, RedialsLessOftenOnlyWithAQuorumAndManyPeersThatStayDown) {
+  using namespace std::chrono_literals;
+  const Chain chain = make_chain("test", 100);
+  EXPECT_EQ(Connector::compute_redial_interval(chain, 25, 66), 990ms);
+  EXPECT_EQ(Connector::compute_redial_interval(chain, 24, 66), 200ms) << "the outage is short";
+  EXPECT_EQ(Connector::compute_redial_interval(chain, 25, 65), 200ms) << "no quorum";
+  EXPECT_EQ(Connector::compute_redial_interval(chain, 25, 93), 200ms) << "few peers are down";
+  EXPECT_EQ(Connector::compute_redial_interval(make_chain("test", 250), 25, 170), 1s);
+}
+
 TEST(LinkTest, RejectsAnotherChain) {
   TestNode node{{}};
   expect_mutual_rejection(node, {.self = 1, .chain_name = "other"});

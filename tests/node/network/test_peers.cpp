@@ -12,9 +12,9 @@ PublicKey make_public_key(std::uint8_t index) {
   return crypto::Ed25519Signer{make_private_key(index)}.get_public_key();
 }
 
-Chain make_chain(std::string name) {
+Chain make_chain(std::string name, std::uint8_t validator_count) {
   Genesis genesis{.chain_name = std::move(name), .min_block_interval_ms = 250};
-  for (std::uint8_t index = 0; index < 4; ++index) {
+  for (std::uint8_t index = 0; index < validator_count; ++index) {
     genesis.validators.push_back({fmt::format("validator-{}", index), make_public_key(index)});
   }
   return Chain{genesis};

@@ -12,8 +12,8 @@ namespace furrow::network {
 
 [[nodiscard]] crypto::PrivateKey make_private_key(std::uint8_t index);
 [[nodiscard]] PublicKey make_public_key(std::uint8_t index);
-// Four validators, with the keys 0 to 3.
-[[nodiscard]] Chain make_chain(std::string name = "test");
+// Each validator has the key of its index.
+[[nodiscard]] Chain make_chain(std::string name = "test", std::uint8_t validator_count = 4);
 [[nodiscard]] PeerMessage make_control_message(std::uint64_t sequence);
 [[nodiscard]] PeerMessage make_bulk_message(std::uint64_t sequence, std::size_t size_bytes);
 // Returns false if `condition` does not hold within a timeout that only a failing test reaches.
