@@ -26,6 +26,7 @@ class ContentionMonitor {
   void take_sample(MonotonicTime now);
   // Thread-safe.
   [[nodiscard]] bool is_contended() const { return is_contended_.load(std::memory_order_relaxed); }
+  [[nodiscard]] const std::atomic<bool>& get_contention_flag() const { return is_contended_; }
 
  private:
   void find_threads();

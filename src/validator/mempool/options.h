@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "common/bytes.h"
 #include "common/record.h"
 
@@ -26,14 +28,16 @@ struct Options {
   // peer would take more than this, and on a wide-area network more than half of the uplink. 0 turns relaying off.
   std::size_t relay_threshold_bytes_per_s = 24 * kMebibyte;
   // Above this many requests per second in a local network, validators divide the signature checks between them.
-  // A validator whose checkers saturate starts earlier. 0 makes it check everything itself. See
-  // journal/shared-signature-checks.md.
+  // A validator whose checkers saturate or whose threads wait for cores starts earlier. 0 makes it check everything
+  // itself. See journal/shared-signature-checks.md.
   std::size_t shared_check_threshold_per_s = 300'000;
   // Requested batches in flight to one peer. The node derives it from the limits of its send queues.
   std::size_t max_response_bytes_in_flight = 16 * kMebibyte;
   // Not a setting. In the simulator each request can stand for this many, and the sizes that choose a route, a seal
   // time or a block's contents shrink in proportion.
   std::size_t request_weight = 1;
+  // Not a setting. True while the threads of a round wait for cores. Null where that is not measured.
+  const std::atomic<bool>* cpu_contention_flag = nullptr;
   FURROW_RECORD(Options, author_quota_bytes, capacity_bytes, target_queue_delay_ms, usual_load_bytes_per_s,
                 use_inline_route, prefer_inline_route, relay_threshold_bytes_per_s, shared_check_threshold_per_s,
                 max_response_bytes_in_flight)

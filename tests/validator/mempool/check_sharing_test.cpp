@@ -9,6 +9,8 @@ using Mode = PrepareBatch::Mode;
 
 class CheckSharingTest : public MempoolFixture {
  protected:
+  using MempoolFixture::MempoolFixture;
+
   void report_heavy_load() { driver.deliver_message(BatchesChecked{.request_count = 1'000'000}); }
   // Together with this validator, more than f then share checks.
   void receive_claim_requests() {
@@ -63,6 +65,53 @@ TEST_F(CheckSharingTest, SharesChecksWhileItsTimersAreLateAndClaimsSaveEnough) {
   EXPECT_EQ(find_mode_after_pause(400ms, 5'000), Mode::defer);
   driver.advance_time(11s);
   EXPECT_EQ(find_mode_after_pause(0ms, 5'000), Mode::check);
+}
+
+std::atomic<bool> is_cpu_contended;
+
+template <std::size_t kValidatorCount>
+class ContendedFixture : public CheckSharingTest {
+ protected:
+  ContendedFixture()
+      : CheckSharingTest{kValidatorCount, kDefaultMinBlockIntervalMs, {.cpu_contention_flag = &is_cpu_contended}} {
+    is_cpu_contended = true;
+  }
+
+  // Applies the load for 4 s, with one batch every 50 ms, and returns the mode of the last batch.
+  Mode find_mode_at_load(std::size_t requests_per_s, std::size_t batch_bytes = 100'000) {
+    driver.deliver_message(ProposalScheduled{.leader = 1, .round_time = 200ms});
+    for (std::uint64_t height = 0; height < 80; ++height) {
+      driver.advance_time(50ms);
+      driver.deliver_message(BatchesChecked{.request_count = requests_per_s / 20});
+      take_modes();
+      commit_block(make_block(++committed_height, {receive_batch(make_batch(1, batch_bytes))}));
+    }
+    return take_modes().at(0);
+  }
+
+  std::uint64_t committed_height = 0;
+};
+using ContendedSharingTest = ContendedFixture<7>;
+using ContendedSharingOfFourTest = ContendedFixture<4>;
+
+TEST_F(ContendedSharingTest, SharesChecksOnlyWhileContendedAboveASixthOfTheThreshold) {
+  EXPECT_EQ(find_mode_at_load(40'000), Mode::check);
+  EXPECT_EQ(find_mode_at_load(60'000), Mode::defer);
+  is_cpu_contended = false;
+  EXPECT_EQ(find_mode_at_load(60'000), Mode::check);
+}
+
+TEST_F(ContendedSharingTest, SharesNoChecksAtALoadThatFitsTheInlineRoute) {
+  EXPECT_EQ(find_mode_at_load(60'000, 100), Mode::check);
+}
+
+TEST_F(ContendedSharingTest, SharesNoChecksWithDistantPeers) {
+  driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 90ms)});
+  EXPECT_EQ(find_mode_at_load(60'000), Mode::check);
+}
+
+TEST_F(ContendedSharingOfFourTest, SharesNoChecksIfLessThanAThirdWouldBeSkipped) {
+  EXPECT_EQ(find_mode_at_load(60'000), Mode::check);
 }
 
 TEST_F(CheckSharingTest, HeavyLoadAloneSharesNoChecksWithDistantPeers) {

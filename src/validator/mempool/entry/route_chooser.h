@@ -23,6 +23,7 @@ class RouteChooser {
   void update_route(bool needs_broadcast, bool is_overloaded, Instant now);
 
   [[nodiscard]] bool is_inline() const { return is_inline_; }
+  [[nodiscard]] bool is_load_low() const { return is_load_low_; }
   [[nodiscard]] bool is_major_sender(MonotonicTime now) const;
   // 0 if broadcast batches should go directly to every peer.
   [[nodiscard]] std::size_t choose_relay_count(MonotonicTime now) const;

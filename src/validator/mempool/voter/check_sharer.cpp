@@ -14,6 +14,8 @@ static_assert(kMinSharingPeriod > 2 * kRefreshPeriod, "one late ClaimRequest mus
 constexpr std::size_t kSpareCheckerPercent = 8;
 // From this round trip on, claims take longer than the checks, so only saturated checkers justify them.
 constexpr Duration kMinDistantRoundTrip = 50ms;
+// Under CPU contention, sharing starts at shared_check_threshold_per_s divided by this.
+constexpr double kContendedThresholdDivisor = 6;
 // More validators check each batch while over this share of the deferred batches gets too few claims.
 constexpr std::size_t kMaxUnclaimedPercent = 5;
 // The process is starved if the lateness of its timers adds up to this share of the time. It then shares checks for
@@ -68,11 +70,15 @@ void CheckSharer::limit_waits(const BlockContent& block, MonotonicTime now) {
   }
 }
 
+std::size_t CheckSharer::get_usual_checker_count() const {
+  const Chain& chain = view_.context.chain;
+  return chain.get_max_faulty_count() + 1 + (chain.get_validator_count() * kSpareCheckerPercent + 99) / 100;
+}
+
 // The checkers are a run of the connected validators, in index order, that starts where the digest says.
 bool CheckSharer::is_assigned(const Hash& digest) const {
   const std::size_t validator_count = view_.context.chain.get_validator_count();
-  const std::size_t checker_count = view_.context.chain.get_max_faulty_count() + 1 +
-                                    (validator_count * kSpareCheckerPercent + 99) / 100 + extra_checker_count_;
+  const std::size_t checker_count = get_usual_checker_count() + extra_checker_count_;
   const std::vector<PeerIndex>& peers = view_.links.get_connected_peers();
   const auto first_index = static_cast<PeerIndex>(digest.get_prefix() % validator_count);
   const std::ptrdiff_t distance =
@@ -96,7 +102,7 @@ void CheckSharer::prepare_batch(const Batch& batch, bool is_listed, MonotonicTim
   deferred_bytes_ += batch.get_encoded_size();
   deferral_order_.emplace_back(now, batch.get_digest());
   if (is_listed) listing_order_.emplace_back(now, batch.get_digest());
-  if (claims.claimants.size() > view_.context.chain.get_max_faulty_count())
+  if (claims.claimant_count > view_.context.chain.get_max_faulty_count())
     settle_batch(claims, PrepareBatch::Mode::trust);
 }
 
@@ -121,12 +127,25 @@ void CheckSharer::adapt_checker_count() {
   recent_unclaimed_count_ = 0;
 }
 
+// False if the quorum is distant.
+bool CheckSharer::exceeds_local_rate(double requests_per_s, MonotonicTime now) const {
+  return load_.get_request_rate(now) > requests_per_s && view_.links.get_quorum_round_trip() < kMinDistantRoundTrip;
+}
+
+void CheckSharer::share_if_contended(MonotonicTime now) {
+  const std::atomic<bool>* const flag = view_.options.cpu_contention_flag;
+  if (flag == nullptr || !flag->load(std::memory_order_relaxed)) return;
+  // The wait for claims is justified only if a third of the checks is skipped.
+  if (3 * get_usual_checker_count() > 2 * view_.context.chain.get_validator_count()) return;
+  const auto threshold = static_cast<double>(view_.options.shared_check_threshold_per_s);
+  if (threshold > 0 && exceeds_local_rate(threshold / kContendedThresholdDivisor, now))
+    sharing_end_time_ = std::max(sharing_end_time_, now + kMinSharingPeriod);
+}
+
 void CheckSharer::record_checks(const BatchesChecked& checked, MonotonicTime now) {
   load_.record_checks(checked, is_sharing(now), now);
   const auto threshold = static_cast<double>(view_.options.shared_check_threshold_per_s);
-  const bool exceeds_threshold =
-      load_.get_request_rate(now) > threshold && view_.links.get_quorum_round_trip() < kMinDistantRoundTrip;
-  if (threshold > 0 && (exceeds_threshold || load_.is_above_limit(now)))
+  if (threshold > 0 && (exceeds_local_rate(threshold, now) || load_.is_above_limit(now)))
     sharing_end_time_ = std::max(sharing_end_time_, now + kMinSharingPeriod);
   if (unsent_claim_.digests.empty()) oldest_unsent_time_ = now;
   for (const Hash& digest : checked.valid_digests) {
@@ -160,19 +179,17 @@ void CheckSharer::record_claim(PeerIndex peer, const ValidityClaim& claim, Monot
       entry = claims_.emplace(digest, Claims{.creation_time = now}).first;
     }
     Claims& claims = entry->second;
-    if (claims.is_settled || claims.claimants.size() > max_faulty_count ||
-        std::ranges::count(claims.claimants, peer) > 0) {
-      continue;
-    }
-    claims.claimants.reserve(max_faulty_count + 1);
-    claims.claimants.push_back(peer);
-    if (claims.deferred_batch && claims.claimants.size() > max_faulty_count)
+    if (claims.is_settled || claims.claimant_count > max_faulty_count || claims.claimants.test(peer)) continue;
+    claims.claimants.set(peer);
+    ++claims.claimant_count;
+    if (claims.deferred_batch && claims.claimant_count > max_faulty_count)
       settle_batch(claims, PrepareBatch::Mode::trust);
   }
 }
 
 void CheckSharer::forget_claims(PeerIndex peer) {
-  for (auto& [digest, claims] : claims_) std::erase(claims.claimants, peer);
+  for (auto& [digest, claims] : claims_)
+    claims.claimant_count = static_cast<std::uint16_t>(claims.claimants.reset(peer).count());
 }
 
 void CheckSharer::record_claim_request(PeerIndex peer, MonotonicTime now) {

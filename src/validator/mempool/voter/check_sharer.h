@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <boost/circular_buffer.hpp>
 #include <deque>
 #include <map>
@@ -25,6 +26,8 @@ class CheckSharer {
   // A vote will wait for the block's batches, and the view timer does not allow for claims that never come.
   void limit_waits(const BlockContent& block, MonotonicTime now);
   void record_checks(const BatchesChecked& checked, MonotonicTime now);
+  // Threads that wait for cores delay rounds long before a queue forms at the checkers.
+  void share_if_contended(MonotonicTime now);
   // A timer fired `lateness` after its time. A processor quota delays all threads alike, so no queue forms at the
   // checkers.
   void record_late_wakeup(Duration lateness, MonotonicTime now);
@@ -43,12 +46,15 @@ class CheckSharer {
   using WaitQueue = std::deque<std::pair<MonotonicTime, Hash>>;
 
   struct Claims {
-    std::vector<PeerIndex> claimants;  // At most f + 1.
     MonotonicTime creation_time;
     Batch deferred_batch;
-    bool is_settled = false;  // Execution has been told to check or to trust the batch.
+    bool is_settled = false;                    // Execution has been told to check or to trust the batch.
+    std::uint16_t claimant_count = 0;           // At most f + 1.
+    std::bitset<kMaxValidatorCount> claimants;  // Last, so that its used words are next to the other members.
   };
 
+  [[nodiscard]] std::size_t get_usual_checker_count() const;
+  [[nodiscard]] bool exceeds_local_rate(double requests_per_s, MonotonicTime now) const;
   [[nodiscard]] bool is_assigned(const Hash& digest) const;
   [[nodiscard]] bool is_sharing(MonotonicTime now) const { return now < sharing_end_time_; }
   // Checks the batches that have been in `queue` for `min_wait`, plus the time that claims need.
