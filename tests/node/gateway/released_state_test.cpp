@@ -33,6 +33,10 @@ TEST_F(ReleasedStateTest, NothingRetainsTheState) {
   validator.deliver_message(StateCommitted{std::move(unstored_state)});
   release_state();
   EXPECT_EQ(client.receive_frame<UnsubscribedFrame>().code, ErrorCode::syncing);
+  // The frame can overtake the end of the handler and of the stream's last job, which still refer to the states.
+  const MonotonicTime deadline = read_monotonic_time() + std::chrono::seconds{30};
+  while (!(state.expired() && observed_state.expired()) && read_monotonic_time() < deadline)
+    std::this_thread::sleep_for(std::chrono::milliseconds{1});
   EXPECT_TRUE(state.expired());
   EXPECT_TRUE(observed_state.expired());
 }
