@@ -91,8 +91,8 @@ class ContendedFixture : public CheckSharingTest {
 
   std::uint64_t committed_height = 0;
 };
-using ContendedSharingTest = ContendedFixture<7>;
-using ContendedSharingOfFourTest = ContendedFixture<4>;
+using ContendedSharingTest = ContendedFixture<19>;
+using ContendedSharingOfSixteenTest = ContendedFixture<16>;
 
 TEST_F(ContendedSharingTest, SharesChecksOnlyWhileContendedAboveASixthOfTheThreshold) {
   EXPECT_EQ(find_mode_at_load(40'000), Mode::check);
@@ -106,16 +106,16 @@ TEST_F(ContendedSharingTest, SharesNoChecksAtALoadThatFitsTheInlineRoute) {
 }
 
 TEST_F(ContendedSharingTest, SharesNoChecksWithDistantPeers) {
-  driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 90ms)});
+  driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(19, 90ms)});
   EXPECT_EQ(find_mode_at_load(60'000), Mode::check);
 }
 
-TEST_F(ContendedSharingOfFourTest, SharesNoChecksIfLessThanAThirdWouldBeSkipped) {
+TEST_F(ContendedSharingOfSixteenTest, SharesNoChecksUnlessMostWouldBeSkipped) {
   EXPECT_EQ(find_mode_at_load(60'000), Mode::check);
 }
 
 TEST_F(CheckSharingTest, HeavyLoadAloneSharesNoChecksWithDistantPeers) {
-  driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(7, 90ms)});
+  driver.deliver_message(RoundTripsMeasured{std::vector<Duration>(19, 90ms)});
   report_heavy_load();
   receive_batch(make_batch_with_first_checker(1));
   EXPECT_EQ(take_modes(), std::vector{Mode::check});

@@ -135,8 +135,8 @@ bool CheckSharer::exceeds_local_rate(double requests_per_s, MonotonicTime now) c
 void CheckSharer::share_if_contended(MonotonicTime now) {
   const std::atomic<bool>* const flag = view_.options.cpu_contention_flag;
   if (flag == nullptr || !flag->load(std::memory_order_relaxed)) return;
-  // The wait for claims is justified only if a third of the checks is skipped.
-  if (3 * get_usual_checker_count() > 2 * view_.context.chain.get_validator_count()) return;
+  // The wait for claims is justified only if most checks are skipped.
+  if (2 * get_usual_checker_count() >= view_.context.chain.get_validator_count()) return;
   const auto threshold = static_cast<double>(view_.options.shared_check_threshold_per_s);
   if (threshold > 0 && exceeds_local_rate(threshold / kContendedThresholdDivisor, now))
     sharing_end_time_ = std::max(sharing_end_time_, now + kMinSharingPeriod);
