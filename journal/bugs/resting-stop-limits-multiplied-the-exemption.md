@@ -22,6 +22,12 @@ The prediction of a fill-or-kill order and the funding sample subtract the exemp
 | Reserve the exemption for the first order that rests | After a gap through its limit price, it would leave a second stop-loss for the owner's lots under the budget |
 | Subtract fills, but add no increases | The owner buys more under a new stop-loss, a trade key trades one lot, and that stop-loss uses up the resting order's exemption |
 
+## The first fix subtracted too much
+
+It subtracted the fills of any fired order of the owner. An independent, model-run test gave the owner a stop-limit for its 10,000 lots, bought 10,000 with a trade key, and let the owner sign a second stop-limit for those.
+The second has no limit on its exemption, but its fill used up the first one's, and half of the position stayed open. Now a resting order loses exempt lots only when another order fills exempt lots of its own, as maker or taker.
+`LossBudgetTest.OwnersLaterStopLeavesARestingStopLimitItsExemption` shows it. A trigger order that has not fired still loses exempt lots to any fired order of the owner.
+
 ## Tests
 
 `LossBudgetTest.OwnersRestingStopLimitsShareTheirExemption` and `ExemptLotsOfARestingStopLimitNeedNoBudgetToSetAFundingPremium`. `ReferenceModelTest.AgreesOnStopLimitsWithExemptLots` compares the C++ model,

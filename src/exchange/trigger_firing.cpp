@@ -102,6 +102,9 @@ std::optional<Price> charge_retry(BlockContext& block, AccountHandle account, co
   std::get<TriggerOrderFired>(block.events[event_index]).rejection = rejection;
   const OrderPlaced placed = rejection ? OrderPlaced{} : std::get<OrderPlaced>(block.events.back());
   const std::uint64_t open_lots = total_lots - placed.filled_quantity.value - placed.resting_quantity.value;
+  if (exempt.is_limited != 0 && !is_budgeted)
+    subtract_resting_exempt_lots(block, account.id, action.market, action.side, placed.order_id,
+                                 placed.filled_quantity);
   if (order.is_exit != 0) update_other_exit(block, account, order, open_lots);
   if ((is_budgeted || exempt.is_limited != 0) && order.is_reduce_only != 0 && placed.resting_quantity.value != 0 &&
       block.globals.has_rules(6)) {

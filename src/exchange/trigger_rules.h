@@ -43,6 +43,10 @@ void resize_exit(BlockContext& block, AccountHandle account, Slot slot, std::uin
 
 // Follows the fills of `quantity` of `order`, and updates the exits and the exempt quantities.
 void enlarge_trigger_orders(BlockContext& block, AccountHandle account, const Order& order, Quantity quantity);
+// Follows a fill of `quantity` from the exempt lots of `filled_order_id`, which the account's resting fired orders
+// share. An order without a limit on its exemption takes nothing from them.
+void subtract_resting_exempt_lots(BlockContext& block, AccountId account, MarketId market, Side side,
+                                  OrderId filled_order_id, Quantity quantity);
 // For an order with `has_exits`.
 void end_entry(BlockContext& block, const Order& entry);
 

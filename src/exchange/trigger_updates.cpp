@@ -47,26 +47,38 @@ void update_exempt_quantities(State& state, const Order& order, std::uint64_t lo
   }
 }
 
-// Resting fired orders share the exemption too. The owner's `order` has just filled `lots`.
-void update_resting_exempt_lots(BlockContext& block, const Order& order, std::uint64_t lots) {
+// Replaces the remaining exempt lots of the owner's fired orders that rest on `side`, except `filled_order_id`, with
+// the result of `compute_lots`.
+void update_resting_exempt_lots(BlockContext& block, AccountId account, MarketId market, Side side,
+                                OrderId filled_order_id, const auto& compute_lots) {
   State& state = block.state;
-  for (const Slot slot : block.list_closing_orders(order.account, order.get_market())) {
-    const Order& other = state.orders.get_order(kNewestLayer, slot);
-    std::optional<FiredOrder> record = state.fired_orders.find_record(slot, other);
-    if (!record || record->is_from_trade_key != 0 || other.id == order.id) continue;
-    const std::uint64_t exempt_lots = record->count_remaining_exempt_lots(other);
-    if (order.get_side() != other.get_side()) {
-      const Quantity position =
-          state.positions.get_reducible_quantity(order.account, order.get_market(), other.get_side());
-      record->exempt_lots = other.filled_lots + std::min(exempt_lots + lots, position.value);
-    } else if (order.is_fired != 0) {
-      record->exempt_lots -= std::min(exempt_lots, lots);
-    }
+  for (const Slot slot : block.list_closing_orders(account, market)) {
+    const Order& order = state.orders.get_order(kNewestLayer, slot);
+    std::optional<FiredOrder> record = state.fired_orders.find_record(slot, order);
+    if (!record || record->is_from_trade_key != 0 || order.id == filled_order_id || order.get_side() != side) continue;
+    record->exempt_lots = order.filled_lots + compute_lots(record->count_remaining_exempt_lots(order));
     state.fired_orders.set_record(slot, *record);
   }
 }
 
+// The owner's `order` has just filled `lots`.
+void add_resting_exempt_lots(BlockContext& block, const Order& order, std::uint64_t lots) {
+  const MarketId market = order.get_market();
+  const Side side = get_opposite_side(order.get_side());
+  update_resting_exempt_lots(block, order.account, market, side, order.id, [&](std::uint64_t exempt_lots) {
+    return std::min(exempt_lots + lots,
+                    block.state.positions.get_reducible_quantity(order.account, market, side).value);
+  });
+}
+
 }  // namespace
+
+void subtract_resting_exempt_lots(BlockContext& block, AccountId account, MarketId market, Side side,
+                                  OrderId filled_order_id, Quantity quantity) {
+  update_resting_exempt_lots(block, account, market, side, filled_order_id, [&](std::uint64_t exempt_lots) {
+    return exempt_lots - std::min(exempt_lots, quantity.value);
+  });
+}
 
 void cancel_trigger_order(BlockContext& block, Slot slot, CancelReason reason,
                           std::optional<ActionIndex> action_index) {
@@ -123,8 +135,7 @@ void resize_exit(BlockContext& block, AccountHandle account, Slot slot, std::uin
 
 void enlarge_trigger_orders(BlockContext& block, AccountHandle account, const Order& order, Quantity quantity) {
   if (quantity.value == 0) return;
-  if (order.is_from_trade_key == 0 && block.globals.has_rules(6))
-    update_resting_exempt_lots(block, order, quantity.value);
+  if (order.is_from_trade_key == 0 && block.globals.has_rules(6)) add_resting_exempt_lots(block, order, quantity.value);
   if (!block.state.trigger_orders.has_orders(*account.record)) return;
   if (block.globals.has_rules(6)) update_exempt_quantities(block.state, order, quantity.value);
   if (order.has_exits == 0) return;

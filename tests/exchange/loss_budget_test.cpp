@@ -392,6 +392,34 @@ TEST_F(LossBudgetTest, OwnersRestingStopLimitsShareTheirExemption) {
   }
 }
 
+TEST_F(LossBudgetTest, OwnersLaterStopLeavesARestingStopLimitItsExemption) {
+  SKIP_UNLESS_RULES_VERSION(6);
+  const auto place_stop_limit = [&](std::uint64_t id, Price trigger_price, Price limit_price) {
+    execute_request(0,
+                    {PlaceTriggerOrder{
+                        {0}, Side::sell, TriggerKind::stop_loss, trigger_price, {id}, Quantity{kLots}, limit_price}});
+  };
+  for (const bool is_taker : {false, true}) {
+    // If both orders precede the trade key's fill, they share one exemption.
+    for (const bool is_shared : {false, true}) {
+      SCOPED_TRACE(fmt::format("is_taker={} is_shared={}", is_taker, is_shared));
+      start_with_trade_key();
+      execute_trade(0, 1);
+      place_stop_limit(2, {99'900}, {99'100});
+      if (is_shared) place_stop_limit(3, {99'800}, {99'000});
+      ASSERT_EQ(count_filled_lots(trade_with_accomplice(Side::buy, kMarkPrice, kLots)), kLots);
+      if (!is_shared) place_stop_limit(3, {99'800}, {99'000});
+      execute_request(0, {SetTradeKeyLossLimit{0}});
+      ASSERT_THAT(select_events<OrderPlaced>(set_oracle_price(99'900)), testing::SizeIs(1));
+      if (is_taker) execute_request(1, {make_order(2, Side::buy, 99'000, kLots)});
+      ASSERT_EQ(count_filled_lots(set_oracle_price(99'800)), is_taker ? kLots : 0);
+      const std::uint64_t resting_lots = is_taker ? kLots : 2 * kLots;
+      const PlaceOrder fill_or_kill = make_order(3, Side::buy, 99'100, resting_lots, TimeInForce::fill_or_kill);
+      EXPECT_EQ(count_filled_lots(execute_request(1, {fill_or_kill})), is_shared ? 0 : resting_lots);
+    }
+  }
+}
+
 TEST_F(LossBudgetTest, ExemptLotsOfARestingStopLimitNeedNoBudgetToSetAFundingPremium) {
   SKIP_UNLESS_RULES_VERSION(6);
   start_with_trade_key();

@@ -202,24 +202,23 @@ void ReferenceModel::update_exempt_lots(ModelTrigger& trigger, const ModelOrder&
   }
 }
 
+void ReferenceModel::change_resting_exempt_lots(const OrderInfo& filled_order, Side side, const Integer& change) {
+  for (const ModelOrder& other : list_closing_orders(filled_order.account, filled_order.market)) {
+    if (other.side != side || other.order_id == filled_order.order_id || !other.trigger || !other.trigger->exempt_lots)
+      continue;
+    ModelTrigger trigger = *other.trigger;
+    Integer lots = std::max<Integer>(*trigger.exempt_lots - other.filled_quantity.value, 0) + change;
+    if (change > 0) lots = std::min<Integer>(lots, get_reducible_lots(other.account, other.market, side));
+    trigger.exempt_lots = lots + other.filled_quantity.value;
+    orders_.at(other.order_id).trigger = std::make_shared<const ModelTrigger>(trigger);
+  }
+}
+
 void ReferenceModel::add_exit_lots(const ModelOrder& entry, std::uint64_t lots) {
   if (rules_version_ >= 6 && lots > 0) {
     for (const TriggerId id : list_triggers(entry.account, entry.market))
       update_exempt_lots(triggers_[id], entry, lots);
-    for (const ModelOrder& other : list_closing_orders(entry.account, entry.market)) {
-      if (entry.is_from_trade_key || other.order_id == entry.order_id || !other.trigger || !other.trigger->exempt_lots)
-        continue;
-      ModelTrigger trigger = *other.trigger;
-      Integer remaining_lots = std::max<Integer>(*trigger.exempt_lots - other.filled_quantity.value, 0);
-      if (other.side != entry.side) {
-        remaining_lots =
-            std::min<Integer>(remaining_lots + lots, get_reducible_lots(other.account, other.market, other.side));
-      } else if (entry.is_fired) {
-        remaining_lots -= lots;
-      }
-      trigger.exempt_lots = remaining_lots + other.filled_quantity.value;
-      orders_.at(other.order_id).trigger = std::make_shared<const ModelTrigger>(trigger);
-    }
+    if (!entry.is_from_trade_key) change_resting_exempt_lots(entry, get_opposite_side(entry.side), lots);
   }
   for (const TriggerId id : list_exits(entry.bracket_number)) resize_exit(id, triggers_[id].quantity.value() + lots);
 }
@@ -278,6 +277,12 @@ bool ReferenceModel::fire_trigger(TriggerId trigger_id) {
   std::get<TriggerOrderFired>(events_[event_index]).rejection = outcome;
   const OrderPlaced placed = outcome ? OrderPlaced{} : std::get<OrderPlaced>(events_.back());
   quantity.value -= placed.filled_quantity.value + placed.resting_quantity.value;
+  if (order.exempt_lots && !is_budgeted) {
+    OrderInfo filled_order = terms;
+    filled_order.account = order.account;
+    filled_order.order_id = placed.order_id;
+    change_resting_exempt_lots(filled_order, order.side, -Integer{placed.filled_quantity.value});
+  }
   for (const TriggerId id : list_exits(order.bracket_number))
     quantity.value == 0 ? cancel_trigger(id, CancelReason::exit_fired) : resize_exit(id, quantity);
   const bool exceeds_budget =

@@ -14,6 +14,7 @@ from tools.checker.proofs import Chain
 from tools.checker.replay import summarize_chain
 
 BRACKET_MARKET, COMMAND_MARKET, LIMIT_MARKET, TRADE_KEY_MARKET, STATUS_MARKET, EXEMPT_MARKET, SHARED_MARKET = range(7)
+LATER_STOP_MARKET = 7
 
 
 def publish_price(localnet, client, market, price):
@@ -165,6 +166,24 @@ def test_resting_stop_limits_share_the_owners_exempt_lots(shared_localnet, clien
     for quantity, expected_size in (("1.6", 55_000), ("1.5", 40_000), ("0.1", 40_000)):
         client.execute_actions(market.make_order("buy", "970", quantity, time_in_force="fill_or_kill"), key=other)
         assert [position.size for position in client.fetch_account().positions] == [expected_size]
+
+
+def test_owners_later_stop_limit_leaves_the_first_one_its_exempt_lots(shared_localnet, client, key, unused_keys):
+    market, trade_key, other = client.get_market(LATER_STOP_MARKET), furrow.generate_key(), unused_keys.pop()
+    client.execute_actions(market.make_order("sell", "1000", "2"), key=other)
+    first_stop, later_stop = (
+        market.make_trigger_order("stop_loss", "sell", "990", quantity="1", limit_price=price, client_order_id=order_id)
+        for order_id, price in ((7, "971"), (8, "970"))
+    )
+    actions = market.make_order("buy", "1000", "1"), furrow.AddTradeKey(trade_key.public_key), first_stop
+    shared_localnet.wait_until_ready(client.execute_actions(*actions).raise_for_rejection().height)
+    client.execute_actions(market.make_order("buy", "1000", "1"), key=trade_key.as_trade_key(key.public_key))
+    client.execute_actions(later_stop, furrow.SetTradeKeyLossLimit(0)).raise_for_rejection()
+    publish_price(shared_localnet, client, market, "990")
+    wait_until(lambda: client.fetch_order(8), "the orders rest")
+    order = market.make_order("buy", "971", "2", time_in_force="fill_or_kill")
+    client.execute_actions(order, key=other).raise_for_rejection()
+    wait_until(lambda: not client.fetch_account().positions, "the position is closed")
 
 
 def test_commands_place_show_and_cancel_trigger_orders(shared_localnet, client, key_file):

@@ -191,7 +191,7 @@ class Matching(Resting, LossBudget):
         for maker, reason in islice(self.iterate_steps(match, iterate_makers()), max_step_count):
             if not reason:
                 lots = get_fill_lots(maker, match.taker)
-                if maker.is_fired and (not maker.is_from_trade_key or maker.count_exempt_lots()):
+                if maker.count_exempt_lots():
                     used_exempt_lots[maker.account.id] += lots
                 for party, fee_ppm in ((maker, match.maker_fee_ppm), (match.taker, match.taker_fee_ppm)):
                     self.charge_loss_budget(party, maker.price, lots, fee_ppm)

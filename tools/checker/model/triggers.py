@@ -40,6 +40,7 @@ class Triggers(Orders):
         super().__init__(config)
         self.triggers: dict[int, Trigger] = {}  # By trigger id.
         self.last_trigger_id = self.bracket_count = self.fired_count = self.market_cursor = self.account_cursor = 0
+        self.has_limited_exemption = False  # Of the trigger order that is firing.
         self.fired_triggers: dict[int, Trigger] = {}  # The reduce-only ones that rest as budgeted orders, by order id.
         self.new_exits: list[Trigger] = []  # Of the entry that is being placed.
         self.incoming_bracket_number = 0
@@ -261,7 +262,7 @@ class Triggers(Orders):
                 change = growth if growth > 0 or order.is_fired else 0
                 trigger.exempt_lots = clamp_value(trigger.exempt_lots + change, 0, min(position, MAX_QUANTITY))
 
-    def update_resting_exempt_lots(self, order: Order, lots: int) -> None:
+    def update_resting_exempt_lots(self, order: Order, lots: int, is_taker: bool) -> None:
         if order.is_from_trade_key and order.filled_quantity > order.exempt_lots:
             return
         for other in self.list_closing_orders(order.account, order.market):
@@ -271,24 +272,24 @@ class Triggers(Orders):
             if other.side != order.side:
                 position = order.account.get_reducible(order.market, other.side)
                 other.exempt_lots = other.filled_quantity + min(remaining_lots + lots, position)
-            elif order.is_fired:
+            elif order.is_from_trade_key or (is_taker and self.has_limited_exemption):
                 other.exempt_lots -= min(remaining_lots, lots)
 
-    def add_exit_lots(self, entry: Order, lots: int) -> None:
+    def add_exit_lots(self, entry: Order, lots: int, is_taker: bool) -> None:
         if self.rules_version >= 6 and lots:
             self.update_exempt_lots(entry, lots)
-            self.update_resting_exempt_lots(entry, lots)
+            self.update_resting_exempt_lots(entry, lots, is_taker)
         for trigger in self.list_exits(entry.account, entry.market.index, entry.bracket_number):
             self.resize_exit(trigger, trigger.info["quantity"] + lots)
 
     def emit_fill(self, kind: int, maker: Order, taker: Order, lots: int, fees: tuple[int, int]) -> None:
         super().emit_fill(kind, maker, taker, lots, fees)
-        self.add_exit_lots(maker, lots)
+        self.add_exit_lots(maker, lots, is_taker=False)
 
     def match_order(self, match: Match, can_rest: bool) -> None:
         old_quantity = match.taker.filled_quantity
         super().match_order(match, can_rest)
-        self.add_exit_lots(match.taker, match.taker.filled_quantity - old_quantity)
+        self.add_exit_lots(match.taker, match.taker.filled_quantity - old_quantity, is_taker=True)
 
     def count_reviewed_orders(self, account: Account, market: Market) -> int:
         return super().count_reviewed_orders(account, market) + len(self.list_triggers(account, market.index))
@@ -328,6 +329,7 @@ class Triggers(Orders):
         self.fill_work_pools()
         self.request_work, self.schedule_rejection = self.max_request_work, None
         self.is_signed_by_trade_key = trigger.is_from_trade_key or (exceeds_exempt_lots and not is_split)
+        self.has_limited_exemption = trigger.exempt_lots is not None
         fields = market.index, side, price, lots, info["client_order_id"], time_in_force, info["is_reduce_only"], 0
         filled_quantity = resting_quantity = 0
         if reason := self.place_order(account, NO_ACTION_INDEX, *fields):
@@ -335,6 +337,7 @@ class Triggers(Orders):
         else:  # The filled and the resting quantity end the OrderPlaced.
             filled_quantity, resting_quantity = map(int, self.events[-1][-2:])
             quantity -= filled_quantity + resting_quantity
+        self.has_limited_exemption = False
         for other in self.list_exits(account, market.index, trigger.bracket_number):
             if quantity:
                 self.resize_exit(other, quantity)
