@@ -31,7 +31,10 @@ A third review, now in `ccxt-cancels.test.js` and `ccxt-conventions.test.js`, fo
 That left the symbol ignored whenever the lookup took over 1 s. Now a late or failed lookup lets the cancel proceed only if this instance's last result or proof showed the order in that market. A rejected duplicate is neither.
 Any other cancel waits for the lookup, and fails with it: the error says that a cancel without a symbol needs none. `ccxt-cancels.test.js` had asserted that such a cancel is sent unchecked.
 
-That lookup still believed one endpoint's unverified status, so a false `not_found` permitted the cancel in `ccxt_false_status_permits_cancel_in_other_market`. An order that the instance has not seen in that market is now checked against the proven open orders alone.
+That lookup still believed one endpoint's unverified status, so a false `not_found` permitted the cancel in `ccxt_false_status_permits_cancel_in_other_market`. An order that the instance has not seen in that market is now checked against proofs alone.
+
+The first attempt downloaded all open orders for each such cancel. `ccxt_concurrent_cancels_download_all_orders` found that 100 concurrent cancels then took 17 s with 5,000 orders, and that 99 failed with 20,000.
+Now the lookup asks for the proof of that one order, then for the account's trigger orders. Only if both lack it does it download all orders, and concurrent cancels share that download. The 100 cancels take 0.3 to 0.4 s with 20,000 orders.
 
 ## Tests
 
@@ -40,6 +43,6 @@ That lookup still believed one endpoint's unverified status, so a false `not_fou
 ## Cost
 
 A cancel with a symbol and an id that the instance has not generated waits for one query, or two for a trigger order. If they stall, it waits 1 s by default for an order that it has seen in that market, and otherwise fails with them.
-For an order that it has not seen, it downloads all open orders, which it has then seen.
+For an id that it has not seen and that is not open, it downloads all open orders. A shared download can predate the call, so a false `not_found` still hides an order that was placed during it.
 No action names both a market and an id, so another program that reuses the id in another market after the last check still loses that order.
 Each cache holds up to 100,000 orders.

@@ -22,7 +22,7 @@ import {
 import type { Context } from "./connection.js";
 import { makeInfo, type OrderFields } from "./converter.js";
 import { makeOrderAction, type OrderParameters } from "./order-actions.js";
-import { fetchOpenOrders, fetchPlacedOrderStatus } from "./order-lookup.js";
+import { fetchOpenOrderMarket, fetchOpenOrders, fetchPlacedOrderStatus } from "./order-lookup.js";
 import { ExchangeQueries, type TriggerParameters } from "./queries.js";
 import { convertTrigger } from "./trigger-firings.js";
 
@@ -108,12 +108,12 @@ async function isOpenInOtherMarket(
   market: Market,
   isKnownInMarket: boolean,
 ): Promise<boolean> {
+  if (!isKnownInMarket) {
+    const marketIndex = await fetchOpenOrderMarket(context, clientOrderId);
+    return marketIndex !== null && marketIndex !== market.index;
+  }
   const isInOtherMarket = (order: { clientOrderId: bigint; market: number }) =>
     order.clientOrderId === clientOrderId && order.market !== market.index;
-  if (!isKnownInMarket) {
-    const { orders, triggerOrders } = await fetchOpenOrders(context);
-    return [...orders, ...triggerOrders].some(isInOtherMarket);
-  }
   const status = await fetchPlacedOrderStatus(context, clientOrderId).catch((error: unknown) => {
     // An open order has a status, so only the absence of one needs the history.
     if (error instanceof HistoryUnavailableError) return null;

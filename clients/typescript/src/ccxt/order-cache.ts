@@ -3,6 +3,7 @@
 import type { TriggerOrderInfo } from "../encoding/records.js";
 import type { TriggerRecord } from "../queries/unverified.js";
 import type { Result } from "../requests/outcomes.js";
+import type { OpenOrders } from "../state/results.js";
 import { StampCache } from "./stamps.js";
 
 const MAX_ENTRY_COUNT = 100_000;
@@ -41,6 +42,8 @@ export class OrderCache {
   readonly fillStamps = new StampCache();
   /** The running search for the history of open orders. It can outlast the call that has started it. */
   historySearch: Promise<unknown> | undefined;
+  /** The running download of all resting orders, which the lookups of concurrent cancels share. */
+  ordersDownload: Promise<OpenOrders> | undefined;
 
   recordResult({ events, timeMs }: Result): void {
     for (const event of events) {

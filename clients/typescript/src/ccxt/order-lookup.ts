@@ -6,6 +6,7 @@ import { bytesToHex } from "../encoding/bytes.js";
 import type { TriggerOrderInfo } from "../encoding/records.js";
 import { HistoryUnavailableError, UnavailableError } from "../errors.js";
 import { fetchJson, formatUrl, type Parameters } from "../network/http.js";
+import { fetchOpenOrder } from "../queries/state.js";
 import { fetchOrderStatus, type OrderStatus, type TriggerRecord } from "../queries/unverified.js";
 import type { Account, Order } from "../state/results.js";
 import type { Context } from "./connection.js";
@@ -48,6 +49,19 @@ export async function fetchOpenOrders(context: Context): Promise<OpenOrders> {
     .filter(({ clientOrderId }) => !restingIds.has(clientOrderId))
     .sort((first, second) => Number(first.triggerId - second.triggerId));
   return { account, orders, triggerOrders };
+}
+
+/** Returns the proven market index of a resting or waiting order, or null if it is not open. */
+export async function fetchOpenOrderMarket(context: Context, clientOrderId: bigint): Promise<number | null> {
+  const { client, orders: cache } = context;
+  const hasId = (order: { clientOrderId: bigint }) => order.clientOrderId === clientOrderId;
+  const restingOrder = client.owner && (await fetchOpenOrder(client.endpoints, client.owner, clientOrderId));
+  if (restingOrder) return restingOrder.market;
+  const triggerOrder = (await context.fetchOwnAccount()).triggerOrders.find(hasId);
+  if (triggerOrder) return triggerOrder.market;
+  // Only the list of all resting orders proves the absence of one.
+  cache.ordersDownload ??= client.fetchOpenOrders().finally(() => (cache.ordersDownload = undefined));
+  return (await cache.ordersDownload).orders.find(hasId)?.market ?? null;
 }
 
 /** Returns null if no endpoint serves the page. */

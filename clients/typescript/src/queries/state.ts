@@ -2,12 +2,21 @@
 
 import { bytesToHex } from "../encoding/bytes.js";
 import { decodeValue } from "../encoding/decoder.js";
-import type { AccountQuery, BookQuery, MarketQuery, StateFrame, TotalsQuery } from "../encoding/records.js";
+import type {
+  AccountQuery,
+  BookQuery,
+  ClientOrderQuery,
+  MarketQuery,
+  StateFrame,
+  TotalsQuery,
+} from "../encoding/records.js";
 import { ProofError, ProtocolError } from "../errors.js";
 import { createChildController } from "../network/abort.js";
 import type { Endpoints } from "../network/endpoints.js";
 import { chunkListeners, fetchBytes, formatUrl, type Parameters } from "../network/http.js";
 import { ProvenState } from "../state/proven-state.js";
+import type { Order } from "../state/results.js";
+import { allowNotFound } from "./unverified.js";
 
 const MAX_PART_COUNT = 8192;
 /** With a round trip for each part, a large account's proof would be too old when it is complete. */
@@ -15,7 +24,7 @@ const MAX_CONCURRENT_PARTS = 16;
 /** Concurrent parts share the link, and a node drops a proof after 10 s without a request for it. */
 const MAX_CONCURRENT_PARTS_DURATION_MS = 5000;
 
-export type Query = AccountQuery | BookQuery | MarketQuery | TotalsQuery;
+export type Query = AccountQuery | BookQuery | ClientOrderQuery | MarketQuery | TotalsQuery;
 
 /**
  * Returns what `evaluate` reads from a current state at or above the highest verified height. If `evaluate` throws,
@@ -28,12 +37,26 @@ export function fetchState<T>(
   evaluate: (state: ProvenState) => T,
   { isLatest = false, signal: querySignal }: { isLatest?: boolean; signal?: AbortSignal } = {},
 ): Promise<T> {
-  const minHeight = endpoints.verifier.head.height;
-  const parameters = { min_height: minHeight, latest: isLatest || minHeight === 0n, allow_stalled: !isLatest };
+  const parameters = makeStateParameters(endpoints, isLatest);
   return endpoints.runHedged(
     async (url, signal) => evaluate(await fetchStateFrom(endpoints, url, query, parameters, signal)),
     querySignal,
   );
+}
+
+function makeStateParameters(endpoints: Endpoints, isLatest: boolean) {
+  const minHeight = endpoints.verifier.head.height;
+  return { min_height: minHeight, latest: isLatest || minHeight === 0n, allow_stalled: !isLatest };
+}
+
+/** Returns a proven resting order. Null is one endpoint's unverified `not_found`. */
+export function fetchOpenOrder(endpoints: Endpoints, key: Uint8Array, clientOrderId: bigint): Promise<Order | null> {
+  const query = { type: "client_order", key, clientOrderId } as const;
+  const parameters = makeStateParameters(endpoints, false);
+  return endpoints.runHedged(async (url, signal) => {
+    const state = await allowNotFound(fetchStateFrom(endpoints, url, query, parameters, signal));
+    return state?.readOpenOrder(key, clientOrderId) ?? null;
+  });
 }
 
 /** Fetches and verifies all parts of one endpoint's proof. */
@@ -114,6 +137,8 @@ function formatPath(query: Query): string {
       return `/v1/proofs/accounts/${bytesToHex(query.key)}`;
     case "book":
       return `/v1/proofs/markets/${query.market}/book`;
+    case "client_order":
+      return `/v1/proofs/accounts/${bytesToHex(query.key)}/orders/${query.clientOrderId}`;
     case "markets":
       return query.market === null ? "/v1/proofs/markets" : `/v1/proofs/markets/${query.market}`;
     case "totals":

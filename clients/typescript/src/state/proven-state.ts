@@ -127,6 +127,14 @@ export class ProvenState {
     return { ...this.block, orders: rows.map(convertOrderRow) };
   }
 
+  readOpenOrder(owner: Uint8Array, clientOrderId: bigint): Order {
+    const id = this.findAccountId(owner);
+    const rows = id === null ? [] : [...this.pages.readRows("orders", id).values()];
+    const row = rows.find((other) => isRowUsed(other) && other.clientOrderId === clientOrderId);
+    if (!row) throw new ProofError(`the proof lacks the open order with clientOrderId ${clientOrderId}`);
+    return convertOrderRow(row);
+  }
+
   readMarkets(): MarketState[] {
     return this.genesis.exchange.markets.map((_, market) => this.readMarket(market));
   }

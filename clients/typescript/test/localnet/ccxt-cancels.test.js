@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import ccxt from "ccxt";
+import { Client } from "../../dist/index.js";
 import { assertMembers, openExchange, openFundedExchange, options } from "./ccxt-support.js";
 import { endpoints, startProxy } from "./support.js";
 
@@ -87,19 +88,51 @@ test("a false status does not permit a cancel in another market", async (context
   await other.createLimitBuyOrder(SYMBOL, 1, 900, { clientOrderId: 7 });
   const fetchOriginal = fetch;
   const mock = context.mock.method(globalThis, "fetch");
+  await other.createLimitBuyOrder(OTHER_SYMBOL, 1, 900, { clientOrderId: 8 });
+  let falseProofCount = 0;
   for (const replaceStatus of [
     () => Response.json({ code: "not_found", message: "" }, { status: 404 }),
-    async (response) => Response.json({ ...(await response.json()), market: 1 }),
+    async (response, url) =>
+      url.includes("/proofs/") ? response : Response.json({ ...(await response.json()), market: 1 }),
+    (response, url) => (falseProofCount++ === 0 ? fetchOriginal(url.replace("/orders/7", "/orders/8")) : response),
   ]) {
     mock.mock.mockImplementation(async (url, init) => {
       const response = await fetchOriginal(url, init);
-      return url.includes("/orders/7") ? replaceStatus(response) : response;
+      return url.includes("/orders/7") ? replaceStatus(response, url) : response;
     });
     const exchange = openExchange(context, { privateKey: other.privateKey });
     await assert.rejects(exchange.cancelOrder("7", OTHER_SYMBOL), ccxt.InvalidOrder);
   }
   const exchange = openExchange(context, { privateKey: other.privateKey });
   assertMembers(await exchange.cancelOrder("7", SYMBOL), { status: "canceled" });
+});
+
+test("concurrent cancels of unseen orders share one download of all orders, only after not_found", async (context) => {
+  const other = await openFundedExchange(context);
+  for (const clientOrderId of [1, 2, 3]) await other.createLimitBuyOrder(SYMBOL, 1, 900, { clientOrderId });
+  await other.createTriggerOrder(SYMBOL, "market", "buy", 1, undefined, 1500, { clientOrderId: 4 });
+  const exchange = openExchange(context, { privateKey: other.privateKey });
+  await exchange.loadMarkets();
+  const { fetchAccount, fetchOpenOrders } = Client.prototype;
+  const downloadMock = context.mock.method(Client.prototype, "fetchOpenOrders");
+  const orders = await Promise.all(["1", "2", "3", "4"].map((id) => exchange.cancelOrder(id, SYMBOL)));
+  for (const order of orders) assertMembers(order, { status: "canceled" });
+  assert.equal(downloadMock.mock.callCount(), 0);
+
+  // The download stays in progress until each cancel has fetched the account, which is its preceding query.
+  const absentIds = ["5", "6", "7"];
+  let accountCount = 0;
+  context.mock.method(Client.prototype, "fetchAccount", function () {
+    return fetchAccount.call(this).finally(() => accountCount++);
+  });
+  downloadMock.mock.mockImplementation(async function () {
+    while (accountCount < absentIds.length) await setTimeout(10);
+    return fetchOpenOrders.call(this);
+  });
+  await Promise.all(absentIds.map((id) => assert.rejects(exchange.cancelOrder(id, SYMBOL), ccxt.OrderNotFound)));
+  assert.equal(downloadMock.mock.callCount(), 1);
+  await assert.rejects(exchange.cancelOrder("8", SYMBOL), ccxt.OrderNotFound);
+  assert.equal(downloadMock.mock.callCount(), 2);
 });
 
 test("a rejected duplicate id does not permit a cancel in its market", async (context) => {
