@@ -37,6 +37,9 @@ Seven validators on five busy cores had blocks of 256 KiB every 90 ms, and one w
 | Before, two runs | 144,050; 147,191 | 1,269; 5 | 5,485; 1,410 | 1,113 / 3,320; 662 / 2,390 |
 | After, three runs | 137,655; 147,213; 143,815 | 0 | 0 | 796 / 1,856; 719 / 1,588; 1,156 / 1,844 |
 
+`known_overload_stalls_sessions` still fails: seven runs had a p99 of 3.6 to 5.3 s, and once 11.3 s, which was not traced. They skipped 0 to 902 orders. In the five traced runs, most slow orders were sent once,
+and waited up to 8 s at the busiest validator, whose links are saturated. That tail is the node's. Three such networks at once on five cores collapsed, with a p99 of 13 to 18 s; the earlier client was not run that way.
+
 ## Cost
 
 While any record exists, the mempool decodes each submitted request. A successor is refused needlessly if its predecessor executed through another validator while the record lasts.
