@@ -59,4 +59,9 @@ On eight idle cores, with the period of 20 ms, its own pinning gave 26 / 126, 39
 ## Redials
 
 With 33 crashed peers, `net-connect` took 0.027 cores of every validator, and a sixth of a starved one's samples were its interrupts to other cores. Each redial started a thread to resolve the name, whose exit
-releases memory. That thread now stays for 3 s. The cause is inferred from the profile and the code, and the gain is unmeasured.
+releases memory. That thread now stays for 3 s. That gained nothing on 100 validators, where `net-connect` then took 0.046 cores: each dead peer still cost five lookups and ten sockets a second.
+
+After 25 failed attempts, a validator with links to a quorum now waits 30 ms for each missing link, from 200 ms up to a second. Without a quorum, or with at most six links missing, nothing changes, so neither a heal nor a
+rolling restart waits longer. A peer that returns from a large outage waits up to 0.8 s more for its links. A plain exponential backoff was rejected, because it would delay both.
+
+With 33 of 100 validators killed on one machine, and addresses that need no lookup, `net-connect` took 0.0046, 0.0036 and 0.0036 cores instead of 0.0158, 0.0147 and 0.0139, in alternating runs.

@@ -69,6 +69,36 @@ Before the shorter wait, 100 real validators on 34 machines without AVX-512 were
 when only saturation started the sharing, on 1.79. The threshold is therefore 300,000 now. Release 0.4.0 committed 200,000 with the same sharing, and both runs waited about 50 ms a round for execution, so claims are not the whole cause.
 On 50 validators in ten regions, 55 ms of the remaining latency was the simulator's charge for writing a block's batches, of which a node writes most on arrival.
 
+## Sharing under contention
+
+At 100,000 orders/s on 100 validators, the median checkers took 0.55 of 1.76 cores. Slow machines shared through saturation, but a fast one that reported contention never did. Contention now starts the sharing at a sixth of the
+threshold, if the load exceeds the inline route, the quorum is near, and most checks would be skipped.
+
+The first version needed only a third to be skipped. These are its p50 / p99 in ms on one machine, in alternating runs:
+
+| Case | Without | With |
+|---|---|---|
+| 7 validators, 5 cores, 56,000 orders/s | 172 / 374, 149 / 340, 148 / 315 | 251 / 525, 109 / 218, 247 / 620 |
+| 16 validators, 16 cores, 80,000 offered | 358 / 592, 333 / 742, 516 / 1,094 | 307 / 575, 413 / 1,344, 435 / 1,064 |
+| Committed per second | 50,600, 75,200, 75,100 | 53,800, 73,400, 69,900 |
+| 16 validators, 24 cores, 120,000 offered | 421 / 896, 282 / 542, 283 / 840 | 289 / 582, 263 / 482, 269 / 711 |
+| Committed per second | 81,200, 82,900, 92,500 | 81,800, 95,200, 89,100 |
+
+Seven were slower in two of three runs, and sixteen gained no capacity, so both sizes are now excluded. The rule rests on one comparison of 100 validators, in which a threshold of 60,000 took the checkers from 0.31 to 0.17 cores.
+**It is not expected to raise the highest rate**, at which most checkers saturate and share anyway: the sampled slow machines checked about 45% of the signatures there, and under 0.2% of their deferred batches lacked claims.
+
+A batch's claimants are now a bit set in its table entry, instead of a vector that each claim searched. In 50 s of 100 simulated validators, `record_claim` took 9.9 and 10.9% of the samples instead of 16.1 and 15.7, in builds that
+also differed elsewhere. On real validators it took 0.5 to 1.6% before.
+
+These were read from the profiles of 100 validators, and not built:
+
+| Option | Reason |
+|---|---|
+| Larger jobs | Batch verification already accepted over 95% of the signatures. |
+| A cache of decoded keys for the batch equation | It would save an estimated 1 to 2% of all samples. |
+| Fewer receipt lookups in the gateway | They take 0.3%. A third of the gateway's time is its own clients' signatures, and a quarter the kernel's. |
+| Holding submissions for 5 ms, to fill the vector lanes | It would save an estimated 2%, and delay every order of a contended node. |
+
 ## Details at release 0.5.0
 
 ### The rules
