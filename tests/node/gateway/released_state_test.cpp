@@ -1,5 +1,8 @@
 // The gateway between execution's release of its state and the moment that the downloaded one is durable.
 
+#include <thread>
+
+#include "common/clock.h"
 #include "gateway_test_fixture.h"
 
 namespace furrow::gateway {
