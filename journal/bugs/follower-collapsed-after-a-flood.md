@@ -18,6 +18,8 @@ so the backlog from before the first late answer causes no failover either. `For
 
 The first version counted the distance as a queue. `distant_follower_refuses_steady_load` found that a follower with a round trip of 560 ms refused 55% of 100 orders a second, because each round trip shrank the window.
 The limit is now at least the unloaded round trip plus 250 ms. That round trip is the shortest answer time since the last small forwarding that waited for no other (`ForwardingWindowTest`).
+A round trip that grows under a steady load is still open (`follower_refuses_load_after_round_trip_grows`: 55% refused after a change from 100 to 600 ms). Letting the minimum expire was not built: under a flood every answer includes
+the queue, so each expiry would raise the limit by 250 ms. A fix has to drain the link to measure it.
 
 ## Cost
 

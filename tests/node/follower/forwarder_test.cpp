@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <set>
@@ -184,12 +185,15 @@ TEST_F(SlowUplinkTest, UpstreamThatHoldsAllAnswersForTwoSecondsGetsNothingRefuse
   for (int count = 0; count < 300; ++count) EXPECT_FALSE(is_refused({.request = {make_id(1), Bytes(3'000)}}));
 }
 
-// Offers an order every 10 ms, which is answered after `round_trip`. Returns the number of refused orders.
-std::size_t count_refusals(ForwardingWindow& window, MonotonicTime start_time, Duration round_trip) {
+// Offers an order every 10 ms, which is answered after `round_trip`, plus `added_delay` from the third second on.
+// Returns the number of refused orders.
+std::size_t count_refusals(ForwardingWindow& window, MonotonicTime start_time, Duration round_trip,
+                           Duration added_delay = {}) {
   constexpr std::size_t kOrderBytes = 200;
   std::deque<MonotonicTime> send_times;
   std::size_t refusal_count = 0;
   for (MonotonicTime now = start_time; now < start_time + 15s || !send_times.empty(); now += 10ms) {
+    if (now == start_time + 2s) round_trip += added_delay;
     for (; !send_times.empty() && send_times.front() + round_trip <= now; send_times.pop_front()) {
       window.remove_unanswered_bytes(0, kOrderBytes);
       window.record_answer(kOrderBytes, send_times.front(), now);
@@ -210,6 +214,13 @@ TEST(ForwardingWindowTest, SteadyLoadIsNotRefusedAtAnyDistance) {
   MonotonicTime start_time;
   for (const Duration round_trip : {560ms, 20ms, 1500ms})
     EXPECT_EQ(count_refusals(window, start_time += 20s, round_trip), 0U) << round_trip / 1ms;
+}
+
+// An expected failure: the unloaded round trip grows only after a pause in the load.
+TEST(ForwardingWindowTest, SteadyLoadIsNotRefusedAfterTheRoundTripGrows) {
+  ForwardingWindow window;
+  const std::size_t refusal_count = count_refusals(window, MonotonicTime{}, 100ms, 500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(refusal_count, 300U), "refusal_count");
 }
 
 TEST_F(ForwarderTest, PassesAdmissionAndResultsOnToItsOwnFollower) {
