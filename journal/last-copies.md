@@ -47,7 +47,7 @@ A peer counted as a holder from the start of its link, [before it could show a g
 | 5 s after the link starts | A node asks for history only after it has opened its storage and caught up, which can take minutes |
 | **5 s after its first `CommitAnnouncement` and its last `GapRequest`** | Chosen. 0.5.0 sends both |
 
-Until then it counts like a disconnected validator, so it can be replaced with f + 1 holders. A link that starts while this node has no block is exempt, so a new chain does not wait.
+Until then it counts like a disconnected validator, so it can be replaced with f + 1 holders, unless it may be the last complete archive. A link that starts while this node has no block is exempt, so a new chain does not wait.
 A restarted node sends nothing while it restores its own snapshot. If that takes over 5 s, it counts as a holder until its next request.
 
 ### The drain of a waiting change

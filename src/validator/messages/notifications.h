@@ -64,13 +64,17 @@ struct SyncStatus {
   std::vector<PeerIndex> replaceable_validators;
   // The validators without a retention limit, if others have one. No change replaces all of them.
   std::vector<PeerIndex> archive_validators;
+  // While no archive is known to be complete: those that may be. No change replaces any of them.
+  std::vector<PeerIndex> unchecked_archives;
   // While the history is scarce: the connected validators, this one included, that have shown no gap in it.
   std::vector<PeerIndex> scarce_history_holders;
 
   [[nodiscard]] bool includes_all_archives(const std::vector<PeerIndex>& validators) const {
-    return !archive_validators.empty() && std::ranges::all_of(archive_validators, [&](PeerIndex archive) {
+    const auto is_included = [&](PeerIndex archive) {
       return std::ranges::find(validators, archive) != validators.end();
-    });
+    };
+    return std::ranges::any_of(unchecked_archives, is_included) ||
+           (!archive_validators.empty() && std::ranges::all_of(archive_validators, is_included));
   }
 
   [[nodiscard]] bool can_replace_keys(const std::vector<PeerIndex>& validators) const {

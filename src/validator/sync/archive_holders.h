@@ -37,20 +37,28 @@ class ArchiveHolders {
     }
   }
 
-  // The complete archives, or else the incomplete ones. Empty if no validator is known to have a limit.
-  [[nodiscard]] std::vector<PeerIndex> list_archives(const HistoryHolders& holders, const LinkTable& links,
-                                                     bool is_backfilling, NextDeadline& deadline) const {
+  struct Archives {
+    std::vector<PeerIndex> validators;  // The complete archives, or else all others.
+    std::vector<PeerIndex> unchecked;   // If none is complete: those that have requested no history.
+  };
+
+  // Empty if no validator is known to have a limit.
+  [[nodiscard]] Archives list_archives(const HistoryHolders& holders, const LinkTable& links, bool is_backfilling,
+                                       NextDeadline& deadline) const {
     if (!has_limit_ && std::ranges::none_of(peers_, [](const auto& entry) { return entry.second.has_limit; }))
       return {};
     std::vector<PeerIndex> complete;
     std::vector<PeerIndex> incomplete;
+    std::vector<PeerIndex> unchecked;
     if (!has_limit_) (is_backfilling ? incomplete : complete).push_back(context_.self);
     for (const auto& [index, peer] : peers_) {
       if (peer.has_limit || !peer.is_storage_open) continue;
-      const bool is_complete = deadline.poll_timer(peer.gap_end_time) && holders.is_holder(links, index);
+      const bool has_gap = !deadline.poll_timer(peer.gap_end_time);
+      const bool is_complete = !has_gap && holders.is_holder(links, index);
       (is_complete ? complete : incomplete).push_back(index);
+      if (!has_gap && !is_complete) unchecked.push_back(index);
     }
-    return complete.empty() ? incomplete : complete;
+    return complete.empty() ? Archives{incomplete, unchecked} : Archives{complete, {}};
   }
 
  private:

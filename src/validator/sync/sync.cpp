@@ -230,7 +230,9 @@ class Sync final : public Component<SyncInput> {
     HistoryHolders& holders = server_.get_history_holders();
     const std::size_t holder_count = 1 + holders.count_peers(links_, deadline);
     status.is_history_scarce = status.is_backfilling || holder_count < context_.chain.get_quorum_size();
-    status.archive_validators = archives_.list_archives(holders, links_, status.is_backfilling, deadline);
+    ArchiveHolders::Archives archives = archives_.list_archives(holders, links_, status.is_backfilling, deadline);
+    status.archive_validators = std::move(archives.validators);
+    status.unchecked_archives = std::move(archives.unchecked);
     for (PeerIndex index = 0; status.is_history_scarce && context_.chain.is_validator(index); ++index) {
       if (index == context_.self ? !lacks_history(status) : holders.is_holder(links_, index))
         status.scarce_history_holders.push_back(index);
@@ -246,7 +248,8 @@ class Sync final : public Component<SyncInput> {
   void report_status(NextDeadline& deadline) {
     const auto get_flags = [](const SyncStatus& status) {
       return std::tie(status.is_syncing, status.is_saving_state, status.is_backfilling, status.is_history_scarce,
-                      status.replaceable_validators, status.archive_validators, status.scarce_history_holders);
+                      status.replaceable_validators, status.archive_validators, status.unchecked_archives,
+                      status.scarce_history_holders);
     };
     SyncStatus status = compute_status();
     check_history_holders(status, deadline);
@@ -268,6 +271,7 @@ class Sync final : public Component<SyncInput> {
     if (status.is_history_scarce != status_.is_history_scarce ||
         status.replaceable_validators != status_.replaceable_validators ||
         status.archive_validators != status_.archive_validators ||
+        status.unchecked_archives != status_.unchecked_archives ||
         status.scarce_history_holders != status_.scarce_history_holders)
       context_.outbox.send<ConsensusInput>(status);
     status_ = std::move(status);

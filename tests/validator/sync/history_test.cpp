@@ -365,6 +365,36 @@ TEST_F(HistoryTest, NoChangeReplacesTheLastCompleteArchive) {
   wait_until([&] { return can_replace_keys({3}); });
 }
 
+TEST_F(HistoryTest, NoChangeReplacesARestartedArchiveThatMayBeTheLastCompleteOne) {
+  const auto get_sync_status = [this] { return get_last_message<ConsensusInput, SyncStatus>(); };
+  const auto request_history = [this](PeerIndex peer, const std::vector<HeightRange>& gaps) {
+    client->process_message<SyncInput>(FromPeer<SyncPeerMessage>{peer, SyncRequest{1, HistoryRequest{gaps}}});
+    std::erase_if(client->peer_messages, [](auto& sent) { return std::holds_alternative<SyncResponse>(sent.second); });
+    run_for(100ms);
+  };
+  const auto reconnect_peer = [this](PeerIndex peer) {
+    for (const bool is_up : {false, true}) client->send<SyncInput>(LinkChanged{peer, is_up});
+    run_for(100ms);
+  };
+  const std::vector<HeightRange> gaps{{.after = Height{1'000}, .last = Height{1'001}}};
+  options.storage.retention_age_s = 3'600;
+  chain.append_commits(5, {});
+  connect_and_catch_up();
+  wait_until_complete();
+  request_history(1, {});
+
+  reconnect_peer(3);
+  EXPECT_TRUE(get_sync_status().can_replace_keys({3})) << "archive 2 is complete";
+  request_history(2, gaps);
+  EXPECT_FALSE(get_sync_status().can_replace_keys({3}));
+  EXPECT_TRUE(get_sync_status().can_replace_keys({2}));
+
+  reconnect_peer(2);
+  EXPECT_FALSE(get_sync_status().can_replace_keys({2}));
+  EXPECT_FALSE(get_sync_status().can_replace_keys({3}));
+  wait_until([&] { return get_sync_status().can_replace_keys({3}); });
+}
+
 TEST_F(HistoryTest, AnnouncedCertificateIsPassedToConsensus) {
   chain.append_commit({});
   connect_and_catch_up();
