@@ -35,6 +35,7 @@ std::optional<bool> GapPoll::is_gap_large(CatchUpPosition position, NextDeadline
   if (is_poll_due) {
     undecided_poll_time_ = deadline.get_now();
     poll_target_height_ = target_height_;
+    is_poll_within_log_ = position.stored_bytes.has_value();
     answers_.clear();
     const SyncRequest request{kRequestId, GapRequest{position.applied_height}};
     context_.component.outbox.send_to_peers(peers, SyncPeerMessage{request});
@@ -43,9 +44,10 @@ std::optional<bool> GapPoll::is_gap_large(CatchUpPosition position, NextDeadline
 }
 
 bool GapPoll::is_answer_large(const GapResponse& answer) const {
-  // The node needs no peer for the blocks in its own log.
+  // The node needs no peer for the blocks in its own log. If the poll asked about those too, the blocks that a peer
+  // lacks may all be among them, so at the end of the log only the next poll decides.
   const bool is_unavailable = answer.gap_bytes == GapResponse::kUnavailableBytes;
-  if (is_unavailable && !position_.stored_bytes) return true;
+  if (is_unavailable && !position_.stored_bytes) return !is_poll_within_log_;
   // A follower that archives what its upstreams prune takes their blocks in order, however many. After a snapshot it
   // would need their results too, and share its link with the new blocks. A validator must vote again soon instead.
   if (position_.prefers_blocks || (!is_validator() && retention_.is_longer_than(answer.retention))) return false;

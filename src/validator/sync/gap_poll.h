@@ -66,6 +66,7 @@ class GapPoll {
   CatchUpPosition position_;
   Height target_height_;
   Height poll_target_height_;
+  bool is_poll_within_log_ = false;  // The node's own log had the first block that the last poll asked about.
   std::optional<MonotonicTime> undecided_poll_time_;
   bool is_urgent_ = false;
   // Kept from poll to poll, because on a slow link the answers queue behind the blocks.

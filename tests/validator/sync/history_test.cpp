@@ -260,6 +260,32 @@ TEST_F(HistoryTest, OwnLogIsReplayedUpToTheThresholdAlthoughPeersHavePrunedIt) {
   EXPECT_TRUE(is_snapshot_downloaded(1));
 }
 
+TEST_F(HistoryTest, PrunedHeightsWithinTheOwnLogCauseNoSnapshotAtItsEnd) {
+  chain.append_commits(60, {});
+  connect_and_catch_up();
+  auto image = disk.copy_image();
+  image.erase("snapshot");
+  set_links(false);
+  client.reset();
+  requests.clear();
+  for (int index = 0; index < 60; ++index) apply_commit(*server, chain.append_commit({}));
+  behaviors[1] = behaviors[2] = behaviors[3] = [](SyncPeerMessage& message) {
+    if (auto* const gap = find_response_body<GapResponse>(message)) gap->gap_bytes = GapResponse::kUnavailableBytes;
+    return 0s;
+  };
+  options.sync = {.window_bytes = 1, .snapshot_sync_gap_bytes = 1'000'000'000};
+  disk.restore_image(image);
+  client.emplace(chain.network, 0, disk.open_file_system(), options, TestNode::Parts::storage_sync_execution, now,
+                 boost::mp11::mp_find<Envelope, ExecutionInput>::value);
+  set_links(true);
+  run_for(2500ms);
+  ASSERT_GT(count_requests<GapRequest>(), 0U);
+  behaviors.clear();  // The peers have all blocks above the client's log.
+  client->resume_components();
+  wait_until([this] { return get_client_height() == chain.get_height(); });
+  EXPECT_EQ(count_requests<SnapshotPieceRequest>(), 0U);
+}
+
 TEST_F(HistoryTest, HistoryIsScarceUnlessTheNodeAndAQuorumHoldIt) {
   const auto is_scarce = [this] { return get_last_message<ConsensusInput, SyncStatus>().is_history_scarce; };
   const auto ask_for_history = [this](PeerIndex peer) {
