@@ -1,14 +1,16 @@
 #include "sim/heap_account.h"
 
+#include <atomic>
 #include <cstdlib>
 #include <new>
 #include <utility>
 
 namespace furrow::sim {
 
+// A state's BackgroundWorker frees memory on its own thread.
 struct HeapAccount::Counter {
-  std::size_t live_bytes = 0;
-  std::size_t reference_count = 1;
+  std::atomic<std::size_t> live_bytes = 0;
+  std::atomic<std::size_t> reference_count = 1;
 };
 
 namespace {
