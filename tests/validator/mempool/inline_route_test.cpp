@@ -195,6 +195,14 @@ TEST_F(InlineRouteTest, OneSlowPeerInTheOnlyQuorumIsNotAWideAreaNetwork) {
   EXPECT_FALSE(is_inline_with(44));
 }
 
+TEST_F(InlineRouteTest, ValidatorAtACentralSiteCountsACopyForEveryPeer) {
+  for (PeerIndex author = 1; author <= 5; ++author) receive_batch(make_batch(author, 240'000));
+  std::vector<Duration> round_trips(100);
+  for (std::size_t peer = 1; peer < 100; ++peer) round_trips[peer] = peer < 33 ? 3ms : (peer < 66 ? 18ms : 24ms);
+  driver.deliver_message(RoundTripsMeasured{round_trips});
+  EXPECT_EQ(driver.metrics.get_gauge("mempool_inline_route", "").get(), 0);
+}
+
 TEST_F(InlineRouteTest, IdleLeaderAnswersOnTheFirstRequestOrAtTheDeadline) {
   const auto count_answers_after = [&](Duration duration) {
     driver.advance_time(duration);
