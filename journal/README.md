@@ -483,3 +483,5 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [torn-archive-reported-as-damage](bugs/torn-archive-reported-as-damage.md) | A power loss during compaction was reported as a damaged archive |
 | [validator-without-a-vote-looked-silent](bugs/validator-without-a-vote-looked-silent.md) | A validator without a vote looked silent |
 | [waiting-replacement-refused-orders](bugs/waiting-replacement-refused-orders.md) | A validator refused all orders while its replacement waited |
+| [race-in-the-heap-account](bugs/race-in-the-heap-account.md) | The simulator's heap account had a data race |
+| [central-site-stayed-inline](bugs/central-site-stayed-inline.md) | Validators at a central site kept the inline route |
