@@ -13,14 +13,24 @@ def wait_until_voting(validator):
 
 def restart_without_history(validator):
     """The validator keeps only its snapshot, and downloads almost nothing below it."""
-    wait_until(lambda: validator.fetch_metrics()["furrow_storage_snapshot_height"] >= 100, "it has a snapshot")
-    validator.kill_process(signal.SIGTERM)
-    for path in validator.data_directory.iterdir():
-        if path.name != "snapshot":
-            shutil.rmtree(path) if path.is_dir() else path.unlink()
     validator.command = [*validator.command, "--set=sync.backfill_bytes_per_s=1"]
-    validator.restart_process()
-    wait_until_voting(validator)
+
+    def has_gap():
+        return validator.fetch_json("/v1/status")["missing_height_count"] > 0
+
+    def restart_with_gap():
+        wait_until(lambda: validator.fetch_metrics()["furrow_storage_snapshot_height"] >= 100, "it has a snapshot")
+        validator.kill_process(signal.SIGTERM)
+        for path in validator.data_directory.iterdir():
+            if path.name != "snapshot":
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+        validator.restart_process()
+        wait_until_voting(validator)
+        wait_until(lambda: validator.try_fetch_json("/v1/blocks/50") or has_gap(), "it has checked its history")
+        return has_gap()
+
+    # The blocks of so short a chain can all arrive before the snapshot is restored, which leaves no gap.
+    wait_until(restart_with_gap, "it restores its snapshot")
 
 
 def test_replacement_waits_until_a_quorum_has_the_history(start_localnet):
