@@ -441,6 +441,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [typescript-single-connection](bugs/typescript-single-connection.md) | The TypeScript client withheld cancels |
 | [typescript-transfer-created-recipient](bugs/typescript-transfer-created-recipient.md) | A TypeScript transfer created the account of a mistyped recipient |
 | [waiting-trigger-order-not-found](bugs/waiting-trigger-order-not-found.md) | A waiting stop-loss "did not exist" |
+| [cancelled-trigger-order-had-another-orders-status](bugs/cancelled-trigger-order-had-another-orders-status.md) | A cancelled stop-loss was reported as filled |
 | [command-misnamed-two-outcomes](bugs/command-misnamed-two-outcomes.md) | The command called an answer under newer rules false, and omitted a renewed cancel's ids |
 | [core-dumps-and-the-unit](bugs/core-dumps-and-the-unit.md) | A piped core dump held the private key, and the unit relied on procps and on an idle target |
 | [empty-disk-votes-in-two-epochs](bugs/empty-disk-votes-in-two-epochs.md) | A validator with an empty disk could vote at one height in two epochs |

@@ -7,7 +7,7 @@ import pytest
 
 import furrow
 from localnet import ExitCode, wait_until
-from python_client_support import list_endpoints
+from python_client_support import create_funded_keys, list_endpoints
 from tools.checker.cluster import Cluster
 from tools.checker.market_data import summarize_market_data
 from tools.checker.proofs import Chain
@@ -75,6 +75,38 @@ def test_status_of_a_fired_order_is_proven_wherever_a_page_ends(shared_localnet,
     assert [client.fetch_order_status(7, key).status for key in keys] == ["filled"] * len(traders)
 
 
+def test_cancelled_stop_loss_has_only_its_own_fills(localnet):
+    key, maker_key = create_funded_keys(localnet, 2)
+    with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, key) as client:
+        market, cancel = client.get_market(0), furrow.CancelTriggerOrder(7)
+        quotes = market.make_order("sell", "1000", "2"), market.make_order("buy", "985", "0.5")
+        client.execute_actions(*quotes, key=maker_key).raise_for_rejection()
+        entry = market.make_order("buy", "1000", "1", client_order_id=7)
+        stop_loss = market.make_trigger_order("stop_loss", "sell", "990", "1", client_order_id=7)
+        # The order with the same id fills in the block of the cancel, and then in an earlier one.
+        for actions in ([entry, stop_loss, cancel], [entry], [stop_loss, cancel]):
+            client.execute_actions(*actions).raise_for_rejection()
+            status = client.fetch_order_status(7)
+            expected = ("cancelled", "sell", 0) if cancel in actions else ("filled", "buy", 10_000)
+            assert (status.status, status.side, status.filled_quantity) == expected
+        assert (status.order_id, status.price, status.cancelled_quantity, status.is_confirmed) == (
+            0,
+            99_000,
+            10_000,
+            True,
+        )
+        localnet.wait_until_ready(status.height)
+        output = localnet.run_client("order", "status", "--owner", key.public_key.hex(), "--id", "7").stdout
+        assert "is cancelled (requested)" in output
+
+        client.execute_actions(stop_loss).raise_for_rejection()
+        publish_price(localnet, client, market, "989")
+        wait_until(lambda: client.fetch_account().positions[0].size == 15_000, "the stop-loss fills in part")
+        client.execute_actions(cancel).raise_for_rejection()
+        status = client.fetch_order_status(7)
+        assert (status.status, status.filled_quantity, status.cancelled_quantity) == ("cancelled", 5_000, 5_000)
+
+
 def test_fired_limit_order_rests_under_its_id_and_one_without_margin_is_rejected(shared_localnet, client):
     market = client.get_market(LIMIT_MARKET)
     options = {"limit_price": "1000", "is_reduce_only": False}
@@ -92,6 +124,8 @@ def test_fired_limit_order_rests_under_its_id_and_one_without_margin_is_rejected
         ("fired", None),
         ("cancelled", None),
     ]
+    statuses = [client.fetch_order_status(index) for index in (1, 2)]
+    assert [(row.status, row.cancel_reason) for row in statuses] == [("cancelled", None), ("cancelled", "requested")]
     with pytest.raises(furrow.InvalidInputError, match="different kinds"):
         furrow.attach_exits(market.make_order("buy", "990", "1"))
 

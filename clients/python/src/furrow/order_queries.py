@@ -8,7 +8,16 @@ from typing import Any
 from furrow.actions import Side
 from furrow.codec import Codec
 from furrow.errors import ProofError
-from furrow.events import Event, Fill, FillParty, OrderCancelled, OrderPlaced, OrderReplaced
+from furrow.events import (
+    Event,
+    Fill,
+    FillParty,
+    OrderCancelled,
+    OrderPlaced,
+    OrderReplaced,
+    TriggerOrderCancelled,
+    TriggerOrderFired,
+)
 from furrow.poll import Answer, AnswerFetcher
 from furrow.proof_records import EVENT_PROOF_CODEC, AccountQuery, ClientOrderQuery, OrderQuery, TotalsQuery
 from furrow.proven_state import ProvenState
@@ -61,6 +70,25 @@ def _find_closed_order(order_id: int, events: Iterable[Event]) -> _ProvenFields 
                 status = "filled" if is_filled else "cancelled"
                 return describe_order(status, event, event.market, event.side, event.price)
     return None
+
+
+def _find_ended_trigger(order: OrderStatus, events: Iterable[Event]) -> _ProvenFields | None:
+    """Returns the last trigger order with the ids of `order` that ended without becoming an order."""
+    proven = None
+    for event in events:
+        if isinstance(event, TriggerOrderCancelled) or (isinstance(event, TriggerOrderFired) and event.rejection):
+            account, trigger = event.account.id, event.order
+            if (account, trigger.client_order_id) == (order.account, order.client_order_id):
+                proven = _ProvenFields(
+                    "cancelled",
+                    account,
+                    0,
+                    trigger.client_order_id,
+                    trigger.market,
+                    trigger.side,
+                    trigger.trigger_price,
+                )
+    return proven
 
 
 class OrderLookup:
@@ -211,7 +239,9 @@ class OrderLookup:
                 raise StaleAnswerError(f"order {order.order_id} is no longer open")
         else:
             _, events = self._queries.verifier.verify_events(EVENT_PROOF_CODEC.parse_json(body.get("proof")))
-            proven = _find_closed_order(order.order_id, events)
+            proven = (
+                _find_closed_order(order.order_id, events) if order.order_id else _find_ended_trigger(order, events)
+            )
         is_proven = proven and all(
             getattr(order, name) == getattr(proven, name, "open") for name in _PROVEN_FIELD_NAMES
         )

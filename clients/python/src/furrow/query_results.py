@@ -96,7 +96,7 @@ class OpenOrders(list[Order]):
 class OrderStatus(StateRecord):
     """An open or closed order. The totals of its fills are None if the validator has pruned its placement.
 
-    A trigger order is `waiting`, with the order_id 0 and its trigger price. `Account.trigger_orders` has its details.
+    A trigger order that has not become an order is `waiting` or `cancelled`, with the order_id 0 and its trigger price.
     """
 
     height: U64

@@ -17,6 +17,7 @@ test("a stop-loss closes its position, and the take-profit ends with it", async 
   const waiting = await trader.fetchOrderStatus(standalone.clientOrderId);
   assert.deepEqual([waiting.status, waiting.price], ["waiting", 90_000]);
   checkResult(await trader.executeActions({ type: "cancel_trigger_order", clientOrderId: standalone.clientOrderId }));
+  assert.equal((await trader.fetchOrderStatus(standalone.clientOrderId)).status, "cancelled");
 
   const stream = await trader.openAccountStream();
   for (const index of [0, 1, 2]) {

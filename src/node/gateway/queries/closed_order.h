@@ -33,10 +33,11 @@ struct ClosedOrder {
 // The order has been closed at or below `height`. An error means that this node's history does not show how.
 [[nodiscard]] Result<ClosedOrder> read_closed_order(ResultsReader& reader, exchange::OrderId order_id, Height height);
 
-// The last order with these ids that was closed at or below `height`, or nothing if the whole history has none.
-[[nodiscard]] Result<std::optional<exchange::OrderId>> find_closed_order_id(ResultsReader& reader,
-                                                                            exchange::AccountId account,
-                                                                            exchange::ClientOrderId client_order_id,
-                                                                            Height height);
+// The last order with these ids that was closed at or below `height`, or nothing if the whole history has none. A
+// trigger order that ended without becoming an order is `cancelled`, with the order_id 0 and its trigger price.
+[[nodiscard]] Result<std::optional<ClosedOrder>> find_closed_client_order(ResultsReader& reader,
+                                                                          exchange::AccountId account,
+                                                                          exchange::ClientOrderId client_order_id,
+                                                                          Height height);
 
 }  // namespace furrow::gateway
