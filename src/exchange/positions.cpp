@@ -1,12 +1,15 @@
 #include "exchange/positions.h"
 
+#include "exchange/order.h"
 #include "exchange/provable_tables.h"
 
 namespace furrow::exchange {
 namespace {
 
 // The limit is checked when an order is placed, and each order that was resting then can still open one position.
-std::uint32_t get_position_capacity(const ExchangeLimits& limits) { return limits.max_positions + limits.max_orders; }
+std::uint32_t get_position_capacity(const ExchangeLimits& limits) {
+  return get_position_limit(limits) + get_order_capacity(limits);
+}
 
 TreeEntry make_account_entry(const Position& position, Slot slot) {
   return {position.account.value, position.market_index, slot};
@@ -40,6 +43,10 @@ PositionChange compute_change(const Position& old_position, const Trade& trade, 
 }
 
 }  // namespace
+
+std::uint32_t get_position_limit(const ExchangeLimits& limits) {
+  return std::min(limits.max_positions, kPositionTable.capacity - 1 - get_order_capacity(limits));
+}
 
 Positions::Positions(state::Store& store, const ExchangeConfig& config, const SeededHasher& hasher)
     : hasher_{hasher},

@@ -11,6 +11,9 @@ namespace furrow::exchange {
   return Quantity{static_cast<std::uint64_t>(std::max<SignedQuantity>(-get_sign(side) * size, 0))};
 }
 
+// Returns max_positions, or less if kPositionTable would otherwise lack a slot for the position of each resting order.
+[[nodiscard]] std::uint32_t get_position_limit(const ExchangeLimits& limits);
+
 // One party's side of a fill.
 struct Trade {
   AccountId account;

@@ -4,8 +4,6 @@
 namespace furrow::exchange {
 namespace {
 
-constexpr std::size_t kMaxExitCount = 2;
-
 // `terms` is a PlaceTriggerOrder or an ExitOrder. The result is reduce-only, for the whole position, and has no id.
 TriggerOrder make_trigger_order(const BlockContext& block, const ActionContext& context, MarketId market, Side side,
                                 const auto& terms) {

@@ -206,8 +206,8 @@ class TriggerStage {
 void rearm_fired_order(BlockContext& block, const Order& order, const FiredOrder& record) {
   State& state = block.state;
   const AccountHandle account = state.accounts.mutate_account(order.account);
-  // One slot stays free for a trigger order that is firing, which may be placed again too.
-  if (state.trigger_orders.get_count() + 1 >= block.limits.max_orders ||
+  // The taker has passed its limits already, and can still add a post-only entry's exits or its own fired order.
+  if (state.trigger_orders.get_count() + kMaxExitCount >= block.limits.max_orders ||
       account->trigger_order_count >= kMaxTriggerOrdersPerAccount ||
       state.trigger_orders.list_market_orders(account.id, order.get_market()).size() >= kMaxTriggerOrdersPerMarket) {
     return;

@@ -10,6 +10,8 @@ inline constexpr std::size_t kMaxTriggerOrdersPerMarket = 32;
 inline constexpr std::size_t kMaxTriggerOrdersPerAccount = 1'024;
 inline constexpr std::size_t kMaxOpeningTriggerOrdersPerAccount = 128;
 
+inline constexpr std::size_t kMaxExitCount = 2;  // Of one entry.
+
 // Returns whether `order` can open a position, or belongs to an entry that can. A bulk cancel visits only these.
 [[nodiscard]] inline bool is_opening(const TriggerOrder& order) {
   return order.is_reduce_only == 0 || order.has_open_entry != 0;

@@ -9,6 +9,7 @@
 #include "focused_flow.h"
 #include "governed_flow.h"
 #include "invariants.h"
+#include "small_table_flow.h"
 #include "stop_limit_flow.h"
 
 namespace furrow::exchange {
@@ -280,6 +281,14 @@ TEST(ReferenceModelTest, AgreesOnEachFocusUnderVersions5And6) {
     } else {
       DifferentialRun{seed, UpgradedFlow<FocusedFlow>{seed, kFocuses[seed % 5]}}.run_blocks();
     }
+  }
+}
+
+TEST(ReferenceModelTest, AgreesOnSmallTablesUnderVersions5And6) {
+  for (std::uint64_t seed = 1; seed <= get_seed_count() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    DifferentialRun{seed, SmallTableFlow<StopLimitFlow>{seed}}.run_blocks();
+    if (seed % 2 == 0) DifferentialRun{seed, SmallTableFlow<UpgradedFlow<CombinedFlow>>{seed}}.run_blocks();
   }
 }
 

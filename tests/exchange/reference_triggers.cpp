@@ -317,7 +317,7 @@ bool ReferenceModel::try_move_trigger_price(ModelTrigger& order) {
 }
 
 void ReferenceModel::rearm_trigger(const ModelOrder& order) {
-  if (!order.trigger || triggers_.size() + 2 > config_.limits.max_orders ||
+  if (!order.trigger || triggers_.size() + 3 > config_.limits.max_orders ||
       list_triggers(order.account).size() >= 1'024 || list_triggers(order.account, order.market).size() >= 32)
     return;
   ModelTrigger trigger = *order.trigger;

@@ -371,7 +371,7 @@ class Triggers(Orders):
     def cancel_maker(self, maker: Order, reason: str) -> None:
         trigger, account = self.fired_triggers.get(maker.id), maker.account
         super().cancel_maker(maker, reason)
-        if not trigger or reason != "trade_key_loss_limit" or len(self.triggers) + 2 > self.limits["max_orders"]:
+        if not trigger or reason != "trade_key_loss_limit" or len(self.triggers) + 3 > self.limits["max_orders"]:
             return
         market_count = len(self.list_triggers(account, maker.market.index))
         if len(account.trigger_ids) >= MAX_COUNT_PER_ACCOUNT or market_count >= MAX_COUNT_PER_MARKET:
