@@ -1,6 +1,7 @@
 #include "cli/cluster_options.h"
 #include "cli/genesis_options.h"
 #include "common/log.h"
+#include "config/text_file.h"
 #include "load/arrival_schedule.h"
 #include "load/benchmark.h"
 #include "load/lane.h"
@@ -211,6 +212,9 @@ void run_bench(const CLI::App& command, BenchArguments& arguments) {
   const std::atomic<bool>& is_cancelled = catch_stop_signals();
   std::optional<ScopedLocalnet> localnet;
   if (needs_new_localnet(command, arguments.cluster)) localnet.emplace(arguments.localnet, is_cancelled);
+  // A new localnet has created its key files by now.
+  for (const std::string& path : {arguments.report_file, arguments.benchmark.history_file})
+    unwrap_or_fail(config::check_output_file(path), ExitCode::failure);
   load::Cluster cluster = localnet ? localnet->read_cluster() : read_running_cluster(arguments.cluster);
   const auto outcome = load::run_benchmark(cluster, arguments.benchmark, is_cancelled);
   if (!outcome || !*outcome) {

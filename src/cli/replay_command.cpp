@@ -2,6 +2,7 @@
 #include <iostream>
 
 #include "cli/cluster_options.h"
+#include "config/text_file.h"
 #include "replay/replayer.h"
 
 namespace furrow::cli {
@@ -29,6 +30,7 @@ void run_replay(const ReplayArguments& arguments) {
     for (const auto& row : rows) fmt::print("{} {}\n", row.account, json::format_record(row.action));
     return;
   }
+  unwrap_or_fail(config::check_output_file(arguments.fills_file), ExitCode::failure);
   load::Cluster cluster = read_running_cluster(arguments.cluster);
   std::ofstream fills_file;
   if (!arguments.fills_file.empty()) fills_file.open(arguments.fills_file);

@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "common/log.h"
+#include "config/text_file.h"
 #include "node/tracer.h"
 
 namespace furrow::node {
@@ -12,6 +13,7 @@ namespace furrow::node {
 class TraceFile {
  public:
   [[nodiscard]] Result<void> open_file(const std::filesystem::path& path) {
+    FURROW_RETURN_IF_ERROR(config::check_output_file(path));
     stream_.open(path, std::ios::app);
     if (stream_) return {};
     return make_error("cannot open trace_file {}: {}", path.string(), std::generic_category().message(errno));

@@ -62,6 +62,26 @@ def test_keygen_writes_a_private_file_once(tmp_path: Path) -> None:
     assert stat.S_IMODE(key_file.stat().st_mode) == 0o600
 
 
+def test_no_output_option_overwrites_a_key_file(localnet: Localnet, tmp_path: Path) -> None:
+    key_file, actions_file, report_file = tmp_path / "trader.key", tmp_path / "actions.csv", tmp_path / "report.json"
+    run_furrow("keygen", "--output", key_file)
+    key_text = key_file.read_text()
+    actions_file.write_text("account,action,order_id,side,price_ticks,quantity_lots\na,place,1,sell,501,5\n")
+    report_file.write_text("an earlier report")
+    bench = ["bench", "--rate", 100, "--duration-s", 1, "--warmup-s", 0]
+    localnet.run_client(*bench, "--report", report_file)
+    for arguments in (
+        [*bench, "--report"],
+        [*bench, "--history-file"],
+        ["replay", actions_file, "--output"],
+        ["governance", "epochs", "--output"],
+    ):
+        result = localnet.run_client(*arguments, key_file, expected_exit_code=ExitCode.FAILURE)
+        assert "it is a key file" in result.stderr
+    run_furrow("bench-report", report_file, "--output", key_file, expected_exit_code=ExitCode.FAILURE)
+    assert key_file.read_text() == key_text
+
+
 def test_operators_form_a_chain_without_sharing_a_private_key(tmp_path: Path, stack: ExitStack) -> None:
     processes, validators = [], []
     for operator, api_url in initialize_operators(tmp_path, stack).items():
@@ -158,6 +178,7 @@ def test_test_network_keeps_is_initial_price_tradable_of_parameters_file(tmp_pat
         ),
         (["init", "--name", "north", "--address", "a.invalid"], ExitCode.USAGE_ERROR, "is not host:port"),
         (["localnet", "--set", "log_level=loud"], ExitCode.FAILURE, 'log_level is "loud"'),
+        (["localnet", "--set", "trace_file=validator.key"], ExitCode.FAILURE, "it is a key file"),
         (["localnet", "--set", "data_directory=validator.key"], ExitCode.FAILURE, "exited with code 4"),
     ],
 )

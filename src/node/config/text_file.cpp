@@ -50,7 +50,20 @@ Result<std::string> read_text_file(const std::filesystem::path& path, std::size_
   return {boost::system::in_place_value, std::move(text)};
 }
 
+Result<void> check_output_file(const std::filesystem::path& path) {
+  constexpr std::size_t kMaxKeyFileBytes = 64 * kKibibyte;
+  std::error_code ignored;
+  if (!std::filesystem::is_regular_file(path, ignored) || std::filesystem::file_size(path, ignored) > kMaxKeyFileBytes)
+    return {};
+  const auto text = read_text_file(path);
+  if (!text) return text.error();
+  // A damaged key file does not parse, but its key can still be recovered.
+  if (text->find("\"private_key\"") == std::string::npos) return {};
+  return make_error("cannot write {}: it is a key file", path.string());
+}
+
 Result<void> write_text_file(const std::filesystem::path& path, std::string_view text, WriteMode mode) {
+  if (mode == WriteMode::replace) FURROW_RETURN_IF_ERROR(check_output_file(path));
   if (const auto error = create_durable_directory(path.parent_path()))
     return make_file_error("write", path, error.value());
   const std::filesystem::path temporary_path = fmt::format("{}.{}.tmp", path.string(), getpid());

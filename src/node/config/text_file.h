@@ -19,8 +19,11 @@ inline constexpr std::size_t kMaxTextFileBytes = 16 * kMebibyte;
 [[nodiscard]] Result<std::string> read_text_file(const std::filesystem::path& path,
                                                  std::size_t max_bytes = kMaxTextFileBytes);
 
+// Fails if `path` is a key file, or an unreadable file that may be one. It precedes every write to an existing file.
+[[nodiscard]] Result<void> check_output_file(const std::filesystem::path& path);
+
 enum class WriteMode : std::uint8_t {
-  replace,
+  replace,        // Fails if check_output_file() does.
   create,         // Fails if the file exists.
   create_secret,  // Fails if the file exists. The file has mode 0600.
 };
