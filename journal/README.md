@@ -486,3 +486,4 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [waiting-replacement-refused-orders](bugs/waiting-replacement-refused-orders.md) | A validator refused all orders while its replacement waited |
 | [race-in-the-heap-account](bugs/race-in-the-heap-account.md) | The simulator's heap account had a data race |
 | [central-site-stayed-inline](bugs/central-site-stayed-inline.md) | Validators at a central site kept the inline route |
+| [thief-blocked-its-revocation](bugs/thief-blocked-its-revocation.md) | A stolen trade key could block its revocation |

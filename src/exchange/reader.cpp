@@ -38,7 +38,9 @@ class ViewReader final : public ExchangeReader {
       const Account& record = state_->accounts.get_account(view_, *id);
       return Allowance{state_->amounts, record, compute_risk(*id, record).equity, globals_}.count_saved_actions();
     };
-    if (needs_session_record && !state_->sessions.can_add_record(view_, globals_, *id, count_saved_actions))
+    const bool is_revocation = needs_session_record && count_revoked_keys(*state_, view_, *id, request) != 0;
+    if (needs_session_record &&
+        !state_->sessions.can_add_record(view_, globals_, *id, is_revocation, count_saved_actions))
       return {.account = id, .is_session_table_full = true};
     const bool is_free = releases_resources(*state_, view_, *id, request);
     const Account& account = state_->accounts.get_account(view_, *id);

@@ -23,6 +23,22 @@ template <typename Source>
   return is_signed_by_owner(request) || state.accounts.has_trade_key(source, id, request.signer);
 }
 
+// Returns how many of the account's trade keys `request` revokes, under rules version 6.
+template <typename Source>
+[[nodiscard]] std::size_t count_revoked_keys(const State& state, const Source& source, AccountId id,
+                                             const RequestBody& request) {
+  std::size_t count = 0;
+  for (auto action = request.actions.begin(); action != request.actions.end(); ++action) {
+    const auto* revocation = std::get_if<RevokeTradeKey>(&*action);
+    if (revocation != nullptr && is_signed_by_owner(request) && source.get(state.globals, 0).has_rules(6) &&
+        state.accounts.has_trade_key(source, id, revocation->trade_key) &&
+        std::find(request.actions.begin(), action, *action) == action) {
+      ++count;
+    }
+  }
+  return count;
+}
+
 // Returns the actions that `request` takes from the allowance, with those for its entries in congested tables.
 template <typename Source>
 [[nodiscard]] std::size_t compute_allowance_cost(const State& state, const Source& source, const RequestBody& request,
@@ -89,8 +105,12 @@ template <typename Source>
   const std::size_t undecided_count = markets.empty() ? 0
                                                       : state.orders.get_account_orders().visit_oldest_orders(
                                                             source, id, {markets.data(), markets.size()}, add_slot);
-  return !actions.empty() &&
-         actions.size() <= 2 * (slots.size() + undecided_count + std::size_t{cancels_all} + std::size_t{revokes_key});
+  std::size_t released_count = slots.size() + undecided_count + std::size_t{cancels_all};
+  if (revokes_key) {
+    // A thief decides whether the accompanying cancels have targets, so one more lets them pass without any.
+    released_count += count_revoked_keys(state, source, id, request) + 1;
+  }
+  return !actions.empty() && actions.size() <= 2 * released_count;
 }
 
 }  // namespace furrow::exchange

@@ -5,19 +5,26 @@ namespace furrow::exchange {
 Sessions::Sessions(state::Store& store, const ExchangeLimits& limits, const SeededHasher& hasher)
     : hasher_{hasher},
       max_count_{limits.max_sessions},
+      capacity_{get_capacity(limits)},
       records_{store, get_capacity(limits)},
       creation_count_{store, 1},
       index_{store, get_capacity(limits), hasher},
       expiry_queue_{store, 1, get_capacity(limits)},
       requeue_cursor_{store, 1},
-      record_counts_{store, limits.max_accounts} {}
+      record_counts_{store, limits.max_accounts},
+      revocation_counts_{store, limits.max_accounts} {}
 
-void Sessions::advance_session(const SessionKey& key, Session session, std::uint64_t number, UnixTimeMs min_expiry_ms) {
+void Sessions::advance_session(const SessionKey& key, Session session, std::uint64_t number, UnixTimeMs min_expiry_ms,
+                               bool is_revocation) {
   Slot slot = session.slot;
   if (!session.has_record()) {
     slot = records_.add_record({key.account, creation_count_.mutate(0)++, key.signer, key.nonce});
     records_.prefetch_next_allocation();
     ++record_counts_.mutate(key.account.value);
+    if (is_revocation) {
+      records_.mutate(slot).is_from_revocation = 1;
+      ++revocation_counts_.mutate(key.account.value);
+    }
     index_.insert_slot(hash_key(key), slot);
   }
   Record& record = records_.mutate(slot);
@@ -66,6 +73,7 @@ void Sessions::remove_expired_sessions(UnixTimeMs time_ms, std::uint32_t max_cou
     expiry_queue_.erase_entry(0, *entry);
     index_.erase_slot(hash_key(records_.get(slot).get_key()), slot);
     --record_counts_.mutate(records_.get(slot).account.value);
+    if (records_.get(slot).is_from_revocation != 0) --revocation_counts_.mutate(records_.get(slot).account.value);
     records_.release_slot(slot);
   }
 }
@@ -80,7 +88,10 @@ void Sessions::prefetch_records(const PrefetchBatch<std::uint32_t>& hashes,
 }
 
 void Sessions::rebuild_indexes() {
-  records_.visit_records([&](Slot /*slot*/, const Record& record) { ++record_counts_.mutate(record.account.value); });
+  records_.visit_records([&](Slot /*slot*/, const Record& record) {
+    ++record_counts_.mutate(record.account.value);
+    if (record.is_from_revocation != 0) ++revocation_counts_.mutate(record.account.value);
+  });
   index_.load_slots(records_.get_used_count(), [&](const auto& add) {
     records_.visit_records([&](Slot slot, const Record& record) { add(hash_key(record.get_key()), slot); });
   });

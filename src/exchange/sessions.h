@@ -37,12 +37,15 @@ class Sessions {
     return {slot, source.get(records_, slot).current_number};
   }
   // The last quarter of the table needs saved allowance for each of the account's records. Only capital saves up that
-  // much, and a transfer does not move it. count_saved_actions() is called only if needed.
+  // much, and a transfer does not move it. count_saved_actions() is called only if needed. A stolen trade
+  // key can spend that allowance and the reserved records, so revocations have their own.
   template <typename Source, typename Counter>
-  [[nodiscard]] bool can_add_record(const Source& source, const Globals& globals, AccountId account,
+  [[nodiscard]] bool can_add_record(const Source& source, const Globals& globals, AccountId account, bool is_revocation,
                                     const Counter& count_saved_actions) const {
     const std::uint64_t used_count = records_.get_used_count(source);
     if (globals.has_rules(6) ? 4 * used_count < 3ULL * max_count_ : used_count < max_count_) return true;
+    if (used_count >= capacity_) return false;
+    if (is_revocation && source.get(revocation_counts_, account.value) < kRevocationRecordCount) return true;
     const std::uint64_t own_count = source.get(record_counts_, account.value);
     return own_count < kReservedRecordCount ||
            (used_count < max_count_ && count_saved_actions() >= kSavedActionsPerRecord * own_count);
@@ -54,7 +57,8 @@ class Sessions {
   }
 
   // `session` is that of `key`, and has a record or can get one. The record lasts beyond `min_expiry_ms`.
-  void advance_session(const SessionKey& key, Session session, std::uint64_t number, UnixTimeMs min_expiry_ms);
+  void advance_session(const SessionKey& key, Session session, std::uint64_t number, UnixTimeMs min_expiry_ms,
+                       bool is_revocation);
   // Removes up to `max_count` records whose expiry is at or before `time_ms`, by expiry and then by creation.
   void remove_expired_sessions(UnixTimeMs time_ms, std::uint32_t max_count);
 
@@ -70,6 +74,8 @@ class Sessions {
  private:
   // Each account can have this many records even beyond max_sessions.
   static constexpr std::uint32_t kReservedRecordCount = 2;
+  // The same for the records that revocations create.
+  static constexpr std::uint32_t kRevocationRecordCount = 4;
   // At the default prices, this takes at least $0.96 of equity.
   static constexpr std::uint32_t kSavedActionsPerRecord = 8;
 
@@ -78,8 +84,9 @@ class Sessions {
     std::uint32_t creation_number;  // Modulo 2^32. It orders records with equal expiry times.
     PublicKey signer;
     std::uint64_t nonce;
-    std::uint64_t current_number;  // 0 in a released slot.
-    UnixTimeMs expiry_ms;          // A whole second.
+    std::uint64_t current_number;      // 0 in a released slot.
+    Uint48 expiry_ms;                  // A whole second.
+    std::uint16_t is_from_revocation;  // Version 5 leaves it 0.
 
     [[nodiscard]] bool is_used() const { return current_number != 0; }
     [[nodiscard]] SessionKey get_key() const { return {account, signer, nonce}; }
@@ -100,12 +107,14 @@ class Sessions {
 
   SeededHasher hasher_;
   std::uint32_t max_count_;
+  std::uint32_t capacity_;
   HashedPool<Record> records_;
   state::HashedTable<std::uint32_t> creation_count_;
   HashIndex index_;
   Forest expiry_queue_;  // A request does not move its entry, which can thus precede the record's expiry time.
   state::DerivedTable<TreeEntry> requeue_cursor_;
-  state::DerivedTable<std::uint32_t> record_counts_;  // By account id.
+  state::DerivedTable<std::uint32_t> record_counts_;      // By account id.
+  state::DerivedTable<std::uint32_t> revocation_counts_;  // Of those with is_from_revocation.
 };
 
 }  // namespace furrow::exchange

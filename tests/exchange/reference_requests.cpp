@@ -64,8 +64,18 @@ std::optional<AccountId> ReferenceModel::admit_request(const RequestBody& reques
   }
   const auto own_count =
       std::ranges::count_if(sessions_, [&](const auto& entry) { return std::get<AccountId>(entry.first) == *id; });
-  if (needs_record && sessions_.size() >= config_.limits.max_sessions && own_count >= 2) return std::nullopt;
-  if (needs_record && rules_version_ >= 6 && 4 * sessions_.size() >= 3ULL * config_.limits.max_sessions &&
+  revoked_key_count_ = std::ranges::count_if(trade_keys_, [&](const auto& entry) {
+    return entry.first == *id && !is_signed_by_trade_key() &&
+           std::ranges::count(request.actions, Action{RevokeTradeKey{entry.second}}) > 0;
+  });
+  const auto revocation_count = std::ranges::count_if(sessions_, [&](const auto& entry) {
+    return std::get<AccountId>(entry.first) == *id && entry.second.is_from_revocation;
+  });
+  if (needs_record && sessions_.size() >= config_.limits.max_sessions + (2ULL * config_.limits.max_accounts))
+    return std::nullopt;
+  const bool needs_capacity = needs_record && (rules_version_ < 6 || revoked_key_count_ == 0 || revocation_count >= 4);
+  if (needs_capacity && sessions_.size() >= config_.limits.max_sessions && own_count >= 2) return std::nullopt;
+  if (needs_capacity && rules_version_ >= 6 && 4 * sessions_.size() >= 3ULL * config_.limits.max_sessions &&
       own_count >= 2 && get_available_actions(*id) < 256 + (8 * own_count))
     return std::nullopt;
   if (releases_resources(*id, request)) return id;
@@ -124,9 +134,7 @@ bool ReferenceModel::releases_resources(AccountId id, const RequestBody& request
   });
   for (const auto& ids : list_triggers_by_client_id(id)) count += has_action(CancelTriggerOrder{ids.first}) ? 1 : 0;
   if (has_action(CancelAll{}) && (!orders.empty() || (rules_version_ >= 6 && count_opening_triggers(id) > 0))) ++count;
-  const bool revokes_key = std::ranges::any_of(
-      trade_keys_, [&](const auto& entry) { return entry.first == id && has_action(RevokeTradeKey{entry.second}); });
-  if (revokes_key && !is_signed_by_trade_key()) ++count;
+  if (revoked_key_count_ > 0) count += rules_version_ >= 6 ? revoked_key_count_ + 1 : 1;
   const std::vector<Action> payload = list_payload();
   return count > 0 && std::ranges::all_of(payload, is_release) && payload.size() <= 2 * count;
 }
@@ -231,7 +239,10 @@ std::vector<Action> ReferenceModel::list_payload() const {
 
 ReferenceModel::Outcome ReferenceModel::apply_action(AccountId id, const Sequence& action) {
   ModelSession& session = sessions_[get_session_key(id)];
-  if (session.current == 0) session.creation_number = ++session_count_;
+  if (session.current == 0) {
+    session.creation_number = ++session_count_;
+    session.is_from_revocation = rules_version_ >= 6 && revoked_key_count_ > 0;
+  }
   session.expiry_ms = ((now_ms_ + session_lifetime_ms_) / 1'000 * 1'000) + 1'000;
   events_.emplace_back(SessionAdvanced{std::exchange(session.current, action.number)});
   return {};

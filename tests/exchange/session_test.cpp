@@ -209,6 +209,36 @@ TEST_F(SessionTest, RecordSurvivesASnapshotUntilOneLifetimeAfterItsLastRequest) 
   EXPECT_THAT(execute_alone(make_request({3})), Optional(0));
 }
 
+TEST_F(SessionTest, RevocationsNeedNeitherAllowanceNorTheRecordsThatAThiefCanUse) {
+  SKIP_UNLESS_RULES_VERSION(6);
+  config_.limits.max_sessions = 4;
+  start_with_dollars({1'000});
+  for (std::uint64_t key = 9; key < 16; ++key) execute_request(0, {AddTradeKey{make_key(key)}});
+  for (std::uint64_t nonce = 1; nonce <= 4; ++nonce) ASSERT_TRUE(execute_alone(make_request({1}, {}, nonce, 9)));
+  exhaust_allowance();
+  ASSERT_TRUE(execute_alone(make_request({2}, {64, CancelOrder{}}, 1, 9)));
+  const auto is_revoked = [&](std::uint64_t nonce, const std::vector<std::uint64_t>& keys) {
+    std::vector<Action> actions{CancelAll{}, ScheduleCancelAll{}};
+    for (const std::uint64_t key : keys) actions.emplace_back(RevokeTradeKey{make_key(key)});
+    const RequestBody request = make_request({1}, actions, nonce);
+    const RequestAdmission admission = check_request(request);
+    const bool has_executed = execute_alone(request).has_value();
+    EXPECT_EQ(!admission.refusal && !admission.is_session_table_full, has_executed);
+    return has_executed;
+  };
+  EXPECT_FALSE(is_revoked(1, {8})) << "the account has no such key";
+  EXPECT_FALSE(is_revoked(1, {9, 9, 9})) << "a key counts once";
+  EXPECT_TRUE(is_revoked(1, {9, 10, 11}));
+  for (const std::uint64_t key : {12, 13, 14}) EXPECT_TRUE(is_revoked(key, {key}));
+  chain_ = chain_->restore_snapshot(2);
+  EXPECT_FALSE(is_revoked(15, {15})) << "an account has 4 records for revocations";
+  block_.time_ms += block_.session_lifetime_ms + 1'000;
+  execute_block();
+  block_interval_ms_ = 250;
+  for (std::uint64_t nonce = 1; nonce <= 3; ++nonce) ASSERT_TRUE(execute_alone(make_request({1}, {}, nonce, 15)));
+  EXPECT_TRUE(is_revoked(15, {15}));
+}
+
 TEST_F(SessionTest, CancelsOverdrawTheAllowanceBy64Actions) {
   start_with_dollars({100});
   execute_request(0, {make_bid(1)});

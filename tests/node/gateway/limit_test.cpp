@@ -1,5 +1,6 @@
 #include <list>
 
+#include "common/clock.h"
 #include "gateway_test_fixture.h"
 
 namespace furrow::gateway {
@@ -142,6 +143,24 @@ TEST_F(TrackingLimitTest, RefusesUntilARequestIsDecided) {
   EXPECT_EQ(submit_refused_request(validator.make_request().bytes), ErrorCode::overloaded);
   validator.commit_block({{first.id}});
   EXPECT_THAT(client.receive_frame<CommittedFrame>().request_ids, ElementsAre(first.id));
+  submit_accepted_request();
+}
+
+void limit_tracking_to_20(Options& options) { options.max_tracked_requests = 20; }
+using TrackingShareTest = LimitTest<limit_tracking_to_20>;
+TEST_F(TrackingShareTest, TradeKeyAtTheOwnersAddressLeavesItAShare) {
+  const crypto::Signer& thief = get_test_signer(FakeValidator::kStrangerIndex);
+  exchange::RequestBody body{
+      thief.get_public_key(), trader_key, 0, read_unix_time_ms() + 30'000, {exchange::CancelAll{}}};
+  std::list<TestWebSocket> connections;
+  ServerFrame answer;
+  do {
+    ASSERT_LE(++body.nonce, 21);
+    connections.emplace_back(port).send_frame(
+        SubmitFrame{{sign_request(validator.get_chain().get_id(), body, thief).bytes}});
+    answer = connections.back().receive_any_frame();
+  } while (std::holds_alternative<AcceptedFrame>(answer));
+  EXPECT_EQ(std::get<RefusedFrame>(answer).code, ErrorCode::overloaded);
   submit_accepted_request();
 }
 

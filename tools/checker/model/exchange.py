@@ -155,7 +155,7 @@ class Exchange(Changes):
                 if account.orders or (self.rules_version >= 6 and self.list_opening_triggers(account)):
                     released.add(name)
             elif name == "RevokeTradeKey" and is_owner and fields[0] in account.trade_keys:
-                released.add(name)
+                released.update((name, fields[0]) if self.rules_version >= 6 else (name,))
         return 0 < len(actions) <= 2 * len(released)
 
     def compute_request_cost(self, actions: list[Action], expiry_ms: int) -> int:
@@ -196,12 +196,15 @@ class Exchange(Changes):
         account, key, number = self.accounts.get(owner), (owner, signer, nonce), 0
         if account is None or not is_authorized(account, signer, owner):
             return
+        revokes_key = any(name == "RevokeTradeKey" and fields[0] in account.trade_keys for name, fields in actions)
+        is_revocation = self.rules_version >= 6 and revokes_key and is_owner_signature(signer, owner)
         if actions[-1][0] == "Sequence":
             *actions, (_, (number, after)) = actions
-            if not self.sessions.can_advance(key, number, after):
+            is_reserved = is_revocation and self.sessions.has_revocation_record(key)
+            if not self.sessions.can_advance(key, number, after, is_reserved, self.limits["max_accounts"]):
                 return
             required_count = self.sessions.count_required_actions(key) if self.rules_version >= 6 else 0
-            if required_count and self.count_available_actions(account) < required_count:
+            if required_count and not is_reserved and self.count_available_actions(account) < required_count:
                 return
         cost = self.compute_request_cost(actions, expiry_ms) + (self.sessions.compute_record_cost(key) if number else 0)
         if not self.pay_for_request(account, is_owner_signature(signer, owner), actions, cost):
@@ -209,7 +212,7 @@ class Exchange(Changes):
         self.apply_due_schedule(account)
         self.execute_actions(account, signer, owner, actions)
         if number:
-            self.events.append(self.sessions.advance_session(key, number, self.now_ms))
+            self.events.append(self.sessions.advance_session(key, number, self.now_ms, is_revocation))
 
     def execute_actions(self, account: Account | None, signer: bytes, owner: bytes, actions: list[Action]) -> None:
         self.is_signed_by_trade_key, self.schedule_rejection = not is_owner_signature(signer, owner), None

@@ -12,6 +12,7 @@ SessionKey = tuple[bytes, bytes, int]
 
 RECORD_COST = 8
 RESERVED_RECORD_COUNT = 2
+REVOCATION_RECORD_COUNT = 4
 UNFUNDED_ACTION_COUNT = 256
 
 
@@ -20,6 +21,7 @@ class Session:
     creation_number: int
     current: int = 0
     expiry_ms: int = 0
+    is_from_revocation: bool = False
 
 
 class Sessions:
@@ -28,6 +30,7 @@ class Sessions:
         self._lifetime_ms = lifetime_ms
         self._sessions: dict[SessionKey, Session] = {}
         self._record_counts: Counter[bytes] = Counter()  # By owner key.
+        self._revocation_counts: Counter[bytes] = Counter()
         self._creation_count = 0
         # A heap by expiry and creation number. An obsolete entry is dropped when it reaches the top.
         self._expiries: list[tuple[int, int, SessionKey]] = []
@@ -35,8 +38,15 @@ class Sessions:
     def get_current(self, key: SessionKey) -> int:
         return session.current if (session := self._sessions.get(key)) else 0
 
-    def can_advance(self, key: SessionKey, number: int, after: int) -> bool:
-        has_capacity = len(self._sessions) < self._max_count or self._record_counts[key[0]] < RESERVED_RECORD_COUNT
+    def has_revocation_record(self, key: SessionKey) -> bool:
+        """Returns whether the account has one of its records for revocations left."""
+        return self._revocation_counts[key[0]] < REVOCATION_RECORD_COUNT
+
+    def can_advance(self, key: SessionKey, number: int, after: int, is_reserved: bool, max_accounts: int) -> bool:
+        is_reserved = is_reserved or self._record_counts[key[0]] < RESERVED_RECORD_COUNT
+        has_capacity = len(self._sessions) < self._max_count + (
+            RESERVED_RECORD_COUNT * max_accounts if is_reserved else 0
+        )
         return (has_capacity or key in self._sessions) and after <= self.get_current(key) < number
 
     def count_required_actions(self, key: SessionKey) -> int:
@@ -50,11 +60,12 @@ class Sessions:
     def compute_record_cost(self, key: SessionKey) -> int:
         return RECORD_COST if key not in self._sessions and 4 * len(self._sessions) >= self._max_count else 0
 
-    def advance_session(self, key: SessionKey, number: int, now_ms: int) -> Event:
+    def advance_session(self, key: SessionKey, number: int, now_ms: int, is_revocation: bool) -> Event:
         if (session := self._sessions.get(key)) is None:
             self._creation_count += 1
             self._record_counts[key[0]] += 1
-            session = self._sessions[key] = Session(self._creation_count)
+            self._revocation_counts[key[0]] += is_revocation
+            session = self._sessions[key] = Session(self._creation_count, is_from_revocation=is_revocation)
         expiry_ms = ((now_ms + self._lifetime_ms) // 1000 + 1) * 1000
         if expiry_ms != session.expiry_ms:
             heappush(self._expiries, (expiry_ms, session.creation_number, key))
@@ -66,6 +77,6 @@ class Sessions:
         while max_count and self._expiries and self._expiries[0][0] <= now_ms:
             expiry_ms, _, key = heappop(self._expiries)
             if self._sessions[key].expiry_ms == expiry_ms:
-                del self._sessions[key]
+                self._revocation_counts[key[0]] -= self._sessions.pop(key).is_from_revocation
                 self._record_counts[key[0]] -= 1
                 max_count -= 1

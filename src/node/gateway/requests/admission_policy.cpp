@@ -29,6 +29,14 @@ bool has_obsolete_nonce_tag(const exchange::RequestBody& body) {
          !std::ranges::all_of(body.actions, exchange::is_system_action);
 }
 
+// The bridge and the oracles share an id that no account has. An account's trade keys have their own, so that a thief
+// behind the owner's address cannot use up the share that the revocation needs.
+std::uint64_t get_share_id(const exchange::RequestBody& body, const exchange::RequestAdmission& verdict) {
+  constexpr std::uint64_t kTradeKeyFlag = std::uint64_t{1} << 32U;
+  if (!verdict.account) return std::numeric_limits<std::uint64_t>::max();
+  return verdict.account->value | (exchange::is_signed_by_owner(body) ? 0 : kTradeKeyFlag);
+}
+
 RefusedFrame describe_refusal(const exchange::RequestAdmission& verdict) {
   if (verdict.refusal == exchange::RejectReason::unauthorized) {
     return make_refusal(ErrorCode::unknown_account,
@@ -72,9 +80,7 @@ RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::admit_requ
   }
 
   Share& share = *submission.client->get_share();
-  // The bridge and the oracles share an id that no account has.
-  if (!verdict.refusal)
-    share.set_account(verdict.account ? verdict.account->value : std::numeric_limits<std::uint64_t>::max());
+  if (!verdict.refusal) share.set_account(get_share_id(submission.body, verdict));
   // A stale state also approves requests that have already executed, so the limit applies to every request.
   if (is_stale && !share.can_acquire(Resource::optimistic_bytes,
                                      scale_optimistic_bytes(submission.request.bytes.size()), kMinOptimisticBytes)) {
