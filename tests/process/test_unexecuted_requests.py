@@ -12,6 +12,7 @@ from python_client_support import create_funded_keys, run_async
 
 LARGE_ACTIONS = [furrow.Transfer(bytes(32), 2**62)] * 256
 IDLE_CHAIN_BYTES_PER_S = 0.3e9 / 86_400
+MAX_INITIAL_JUNK_BYTES = 40 * 2**20
 
 
 class DiskGrowthError(Exception):
@@ -65,5 +66,6 @@ def test_leaders_first_useless_blocks_stay_within_a_minute_of_an_idle_chain(loca
     honest.wait_until_ready(heights[-1])
     blocks = filter(None, (honest.try_fetch_json(f"/v1/blocks/{height}/requests") for height in heights))
     size_bytes = sum(batch["size_bytes"] for block in blocks for batch in block["block"]["batches"])
+    assert size_bytes <= MAX_INITIAL_JUNK_BYTES
     if size_bytes > 60 * IDLE_CHAIN_BYTES_PER_S:
         raise DiskGrowthError(f"the chain holds {size_bytes} useless bytes")

@@ -51,8 +51,8 @@ TEST_P(RecoveryTest, PowerLossAtEveryDiskOperationOfALeaderAndItsVoters) {
   }
 }
 
-// The load takes half of each host's execution capacity.
-void restart_slow_hosts_after_load(std::uint64_t snapshot_interval_bytes) {
+// The load takes half of each host's execution capacity. The hosts get `replay_time` before the resume timeout starts.
+void restart_slow_hosts_after_load(std::uint64_t snapshot_interval_bytes, Duration replay_time = {}) {
   ClusterOptions options{.validator = {.storage = {.max_prezeroed_bytes_per_s = 0}},
                          .costs = kFastMachineCosts,
                          .max_block_bytes = Genesis{}.max_block_bytes};
@@ -62,6 +62,8 @@ void restart_slow_hosts_after_load(std::uint64_t snapshot_interval_bytes) {
   OpenLoopLoad load{run.cluster};
   load.run_phase(5'000, 15s);
   for (const auto& host : run.cluster.get_hosts()) host->crash_process();
+  run.cluster.start_processes();
+  run.simulator.run_for(replay_time);
   run.expect_recovery();
 }
 
@@ -70,6 +72,7 @@ TEST(RestartTest, LongReplayOnAllHostsExceedsTheResumeTimeout) {
   const std::uint64_t default_interval_bytes = storage::Options{}.snapshot_interval_bytes;
   restart_slow_hosts_after_load(default_interval_bytes);
   EXPECT_NONFATAL_FAILURE(restart_slow_hosts_after_load(8 * default_interval_bytes), "new order took over 5000 ms");
+  restart_slow_hosts_after_load(8 * default_interval_bytes, 4s);
 }
 
 // With small segments, the power losses meet spare segments, compaction and derived commits.
