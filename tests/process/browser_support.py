@@ -10,7 +10,7 @@ from pathlib import Path
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 
-from localnet import wait_until
+from localnet import reserve_address, wait_until
 
 MARKUP = '<img src="x" id="injected">'
 CHROMIUM_ARGUMENTS = (
@@ -30,8 +30,10 @@ def start_browser(profile_directory: Path | None = None) -> Iterator[webdriver.C
         options.add_argument("--no-sandbox")
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
     # Chromium leaves files in TMPDIR, whose path must be short enough for a socket address.
-    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
-        service = Service(shutil.which("chromedriver"), env={**os.environ, "TMPDIR": directory})
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory, contextlib.ExitStack() as stack:
+        # Selenium would release a free port before chromedriver binds it.
+        port = int(reserve_address(stack).rpartition(":")[2])
+        service = Service(shutil.which("chromedriver"), port, env={**os.environ, "TMPDIR": directory})
         with webdriver.Chrome(service=service, options=options) as driver:
             yield driver
 
