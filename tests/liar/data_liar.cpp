@@ -167,7 +167,8 @@ void DataLiar::send_message(Peers peers, SyncPeerMessage message) {
                                   [this, peers, message] { context_.outbox.send_to_peers(peers, message); });
   }
   // Its own requests stay intact, so that it keeps up and has data to falsify.
-  if (!std::holds_alternative<SyncRequest>(message) && context_.should_lie(Behavior::false_sync_data)) {
+  const bool is_request = std::holds_alternative<SyncRequest>(message) || std::holds_alternative<CommitQuery>(message);
+  if (!is_request && context_.should_lie(Behavior::false_sync_data)) {
     if (context_.random.draw_chance(15)) return;
     if (context_.random.draw_chance(20)) return context_.send_delayed(peers, std::move(message), kMaxTrickleDelay);
     if (response != nullptr) {
