@@ -5,10 +5,11 @@
 
 namespace furrow::exchange {
 
-// What the resting order of a reduce-only trigger order keeps of it, if the loss budget can apply to any of its lots.
+// What the resting order of a reduce-only trigger order keeps of it.
 struct FiredOrder {
   OrderId order_id;
   std::uint64_t exempt_lots;  // The first lots to fill, which are outside the loss budget.
+  std::uint64_t owner_lots;   // As in ExemptQuantity, and also counted from the order's first lot.
   std::uint32_t max_slippage_ppm;
   // These three are the trigger order's.
   std::uint16_t trade_key_tag;
@@ -19,7 +20,7 @@ struct FiredOrder {
     return exempt_lots - std::min<std::uint64_t>(exempt_lots, order.filled_lots);
   }
 };
-static_assert(sizeof(FiredOrder) == 24);
+static_assert(sizeof(FiredOrder) == 32);
 
 // By the slot of the resting order. A record outlasts its order, and is then obsolete. Version 5 leaves the table 0.
 class FiredOrders {

@@ -102,16 +102,24 @@ std::optional<Price> charge_retry(BlockContext& block, AccountHandle account, co
   std::get<TriggerOrderFired>(block.events[event_index]).rejection = rejection;
   const OrderPlaced placed = rejection ? OrderPlaced{} : std::get<OrderPlaced>(block.events.back());
   const std::uint64_t open_lots = total_lots - placed.filled_quantity.value - placed.resting_quantity.value;
-  if (exempt.is_limited != 0 && !is_budgeted)
+  const std::uint64_t filled_lots = placed.filled_quantity.value;
+  if (exempt.is_limited != 0 && !is_budgeted && filled_lots != 0) {
     subtract_resting_exempt_lots(block, account.id, action.market, action.side, placed.order_id,
                                  placed.filled_quantity);
+    limit_waiting_exempt_lots(state, account.id, action.market, action.side, exempt.lots - filled_lots);
+  }
   if (order.is_exit != 0) update_other_exit(block, account, order, open_lots);
-  if ((is_budgeted || exempt.is_limited != 0) && order.is_reduce_only != 0 && placed.resting_quantity.value != 0 &&
-      block.globals.has_rules(6)) {
+  if (order.is_reduce_only != 0 && placed.resting_quantity.value != 0 && block.globals.has_rules(6)) {
     const Slot order_slot = state.orders.find_by_client_id(kNewestLayer, account.id, order.client_order_id);
-    // Even if all its lots are exempt now, the fills of other fired orders can use up that exemption.
-    state.orders.set_signer_kind(order_slot, true);
-    state.fired_orders.set_record(order_slot, {placed.order_id, exempt.lots, order.max_slippage_ppm,
+    if (is_budgeted || exempt.is_limited != 0) {
+      // Even if all its lots are exempt now, the fills of other fired orders can use up that exemption.
+      state.orders.set_signer_kind(order_slot, true);
+    } else {
+      // The order stays the owner's, and its exemption only limits that of the waiting trigger orders.
+      const Quantity position = state.positions.get_reducible_quantity(account.id, action.market, action.side);
+      exempt.lots = exempt.owner_lots = std::min(position + filled_lots, kMaxOrderQuantity).value;
+    }
+    state.fired_orders.set_record(order_slot, {placed.order_id, exempt.lots, exempt.owner_lots, order.max_slippage_ppm,
                                                order.trade_key_tag, order.is_from_trade_key, order.is_take_profit});
   }
   // A resting remainder has inherited the client order id.
@@ -121,7 +129,8 @@ std::optional<Price> charge_retry(BlockContext& block, AccountHandle account, co
           : std::ranges::any_of(std::span{block.events}.subspan(event_index), is_blocked_by_loss_budget);
   if (!needs_retry) return true;
 
-  exempt.lots -= std::min<std::uint64_t>(exempt.lots, placed.filled_quantity.value);
+  exempt.lots -= std::min<std::uint64_t>(exempt.lots, filled_lots);
+  exempt.subtract_owner_lots(filled_lots);
   const Crossing crossing = block.globals.has_rules(6) ? find_own_crossing() : Crossing::none;
   const bool is_blocked = crossing == Crossing::blocked;
   const bool continues_split = is_split && (exempt.lots == 0 || (has_limit_price && crossing == Crossing::none));

@@ -47,6 +47,10 @@ void enlarge_trigger_orders(BlockContext& block, AccountHandle account, const Or
 // share. An order without a limit on its exemption takes nothing from them.
 void subtract_resting_exempt_lots(BlockContext& block, AccountId account, MarketId market, Side side,
                                   OrderId filled_order_id, Quantity quantity);
+// Follows an exempt fill of a fired order, which has `remaining_lots` of its exemption left. So the owner's trigger
+// orders together close no more outside the loss budget than the largest of their exemptions.
+void limit_waiting_exempt_lots(State& state, AccountId account, MarketId market, Side side,
+                               std::uint64_t remaining_lots);
 // For an order with `has_exits`.
 void end_entry(BlockContext& block, const Order& entry);
 

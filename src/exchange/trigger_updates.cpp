@@ -15,8 +15,7 @@ void visit_exits(const TriggerOrders& orders, const Order& entry, const Visitor&
 }
 
 // An exempt quantity starts as the position before a trade key's first fill, and then follows only the owner's fills.
-// So a trade key can neither put its own lots outside the loss budget, nor the owner's lots under it. `order` has just
-// filled `lots`.
+// `order` has just filled `lots`.
 void update_exempt_quantities(State& state, const Order& order, std::uint64_t lots) {
   for (const Slot slot : state.trigger_orders.list_market_orders(order.account, order.get_market())) {
     const TriggerOrder& trigger = state.trigger_orders.get_order(kNewestLayer, slot);
@@ -27,47 +26,51 @@ void update_exempt_quantities(State& state, const Order& order, std::uint64_t lo
         state.positions.get_reducible_quantity(order.account, order.get_market(), trigger.get_side()).value;
     const bool is_increase = order.get_side() != trigger.get_side();
     const bool is_entry = order.has_exits != 0 && is_exit_of(trigger, order);
-    std::uint64_t exempt_lots = exempt.lots;
     if (order.is_from_trade_key != 0) {
-      if (exempt.is_limited == 0) exempt_lots = is_increase ? position - std::min(position, lots) : position + lots;
+      if (exempt.is_limited == 0) {
+        const std::uint64_t earlier_position = is_increase ? position - std::min(position, lots) : position + lots;
+        exempt.lots = exempt.owner_lots = std::min(earlier_position, kMaxOrderQuantity.value);
+      }
       if (is_entry) {
-        exempt_lots = std::min<std::uint64_t>(exempt_lots, trigger.lots);
+        exempt.lots = std::min<std::uint64_t>(exempt.lots, trigger.lots);
+        exempt.owner_lots = std::min<std::uint64_t>(exempt.owner_lots, trigger.lots);
         exempt.has_enlarged_entry = 1;
       }
     } else if (!is_increase) {
-      // Trigger orders share one exemption. The owner's other orders close a trade key's lots first.
-      if (order.is_fired != 0) exempt_lots -= std::min(exempt_lots, lots);
-      exempt_lots = std::min(exempt_lots, position);
+      exempt.subtract_owner_lots(lots);
+      exempt.limit_lots(position);
     } else if (is_entry || exempt.has_enlarged_entry == 0) {
-      exempt_lots = std::min(exempt_lots + lots, position);
+      exempt.add_owner_lots(lots, position);
     }
-    exempt.lots = std::min(exempt_lots, kMaxOrderQuantity.value);
     exempt.is_limited = 1;
     state.exempt_quantities.set_quantity(slot, exempt);
   }
 }
 
-// Replaces the remaining exempt lots of the owner's fired orders that rest on `side`, except `filled_order_id`, with
-// the result of `compute_lots`.
-void update_resting_exempt_lots(BlockContext& block, AccountId account, MarketId market, Side side,
-                                OrderId filled_order_id, const auto& compute_lots) {
+// Calls update(side, exempt) with what remains of the exemption of each resting fired order of the owner, except
+// `filled_order_id`.
+void update_resting_exempt_lots(BlockContext& block, AccountId account, MarketId market, OrderId filled_order_id,
+                                const auto& update) {
   State& state = block.state;
   for (const Slot slot : block.list_closing_orders(account, market)) {
     const Order& order = state.orders.get_order(kNewestLayer, slot);
     std::optional<FiredOrder> record = state.fired_orders.find_record(slot, order);
-    if (!record || record->is_from_trade_key != 0 || order.id == filled_order_id || order.get_side() != side) continue;
-    record->exempt_lots = order.filled_lots + compute_lots(record->count_remaining_exempt_lots(order));
+    if (!record || record->is_from_trade_key != 0 || order.id == filled_order_id) continue;
+    ExemptQuantity exempt{record->count_remaining_exempt_lots(order), record->owner_lots};
+    exempt.subtract_owner_lots(order.filled_lots);
+    update(order.get_side(), exempt);
+    record->exempt_lots = order.filled_lots + exempt.lots;
+    record->owner_lots = order.filled_lots + exempt.owner_lots;
     state.fired_orders.set_record(slot, *record);
   }
 }
 
 // The owner's `order` has just filled `lots`.
-void add_resting_exempt_lots(BlockContext& block, const Order& order, std::uint64_t lots) {
+void update_resting_owner_lots(BlockContext& block, const Order& order, std::uint64_t lots) {
   const MarketId market = order.get_market();
-  const Side side = get_opposite_side(order.get_side());
-  update_resting_exempt_lots(block, order.account, market, side, order.id, [&](std::uint64_t exempt_lots) {
-    return std::min(exempt_lots + lots,
-                    block.state.positions.get_reducible_quantity(order.account, market, side).value);
+  update_resting_exempt_lots(block, order.account, market, order.id, [&](Side side, ExemptQuantity& exempt) {
+    if (side == order.get_side()) return exempt.subtract_owner_lots(lots);
+    exempt.add_owner_lots(lots, block.state.positions.get_reducible_quantity(order.account, market, side).value);
   });
 }
 
@@ -75,9 +78,19 @@ void add_resting_exempt_lots(BlockContext& block, const Order& order, std::uint6
 
 void subtract_resting_exempt_lots(BlockContext& block, AccountId account, MarketId market, Side side,
                                   OrderId filled_order_id, Quantity quantity) {
-  update_resting_exempt_lots(block, account, market, side, filled_order_id, [&](std::uint64_t exempt_lots) {
-    return exempt_lots - std::min(exempt_lots, quantity.value);
+  update_resting_exempt_lots(block, account, market, filled_order_id, [&](Side other_side, ExemptQuantity& exempt) {
+    if (other_side == side) exempt.lots -= std::min<std::uint64_t>(exempt.lots, quantity.value);
   });
+}
+
+void limit_waiting_exempt_lots(State& state, AccountId account, MarketId market, Side side,
+                               std::uint64_t remaining_lots) {
+  for (const Slot slot : state.trigger_orders.list_market_orders(account, market)) {
+    if (state.trigger_orders.get_order(kNewestLayer, slot).get_side() != side) continue;
+    ExemptQuantity exempt = state.exempt_quantities.get_quantity(slot);
+    exempt.limit_lots(remaining_lots);
+    state.exempt_quantities.set_quantity(slot, exempt);
+  }
 }
 
 void cancel_trigger_order(BlockContext& block, Slot slot, CancelReason reason,
@@ -135,7 +148,8 @@ void resize_exit(BlockContext& block, AccountHandle account, Slot slot, std::uin
 
 void enlarge_trigger_orders(BlockContext& block, AccountHandle account, const Order& order, Quantity quantity) {
   if (quantity.value == 0) return;
-  if (order.is_from_trade_key == 0 && block.globals.has_rules(6)) add_resting_exempt_lots(block, order, quantity.value);
+  if (order.is_from_trade_key == 0 && block.globals.has_rules(6))
+    update_resting_owner_lots(block, order, quantity.value);
   if (!block.state.trigger_orders.has_orders(*account.record)) return;
   if (block.globals.has_rules(6)) update_exempt_quantities(block.state, order, quantity.value);
   if (order.has_exits == 0) return;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "exchange_fixture.h"
 #include "seeded_random.h"
 
@@ -31,6 +33,26 @@ class LossBudgetTest : public DefaultRulesTest {
     }
     execute_request(1, {make_order(1, get_opposite_side(side), price, lots)});
     return execute_as_trade_key(make_taker(side, price, lots));
+  }
+  // The owner or its trade key trades `size` at the mark price.
+  void trade_at_mark_price(bool is_owner, std::int64_t size) {
+    const Side side = size > 0 ? Side::buy : Side::sell;
+    const auto lots = static_cast<std::uint64_t>(std::abs(size));
+    execute_request(1, {make_order(1, get_opposite_side(side), kMarkPrice, lots)});
+    const PlaceOrder order = make_taker(side, kMarkPrice, lots);
+    ASSERT_EQ(count_filled_lots(is_owner ? execute_request(0, {order}) : execute_as_trade_key(order)), lots);
+  }
+  void place_stop_loss(std::uint64_t id, Price trigger_price, std::optional<Quantity> quantity = {},
+                       std::optional<Price> limit_price = {}) {
+    const PlaceTriggerOrder stop{{0}, Side::sell, TriggerKind::stop_loss, trigger_price, {id}, quantity, limit_price};
+    ASSERT_THAT(list_rejections(execute_request(0, {stop})), testing::IsEmpty());
+  }
+  // Returns the lots that the stop-losses close without any budget, at 1% below the mark price.
+  std::int64_t count_exempt_lots() {
+    execute_request(0, {SetTradeKeyLossLimit{0}});
+    std::uint64_t lots = count_filled_lots(execute_request(1, {make_order(2, Side::buy, 99'000, 20 * kLots)}));
+    for (const std::uint32_t price : {99'900, 99'800}) lots += count_filled_lots(set_oracle_price(price));
+    return static_cast<std::int64_t>(lots);
   }
   [[nodiscard]] Amount get_budget_dollars() const { return get_account(0).trade_key_loss_budget / kDollar; }
 };
@@ -108,9 +130,22 @@ TEST_F(LossBudgetTest, OrderCountsForTheKeyThatReplacedItLast) {
   execute_request(0, {make_order(1, Side::buy, 99'000, kLots)});
   execute_as_trade_key(replacement);
   EXPECT_EQ(count_filled_lots(execute_request(1, {make_taker(Side::sell, 110'000, 2 * kLots)})), 0);
-  execute_as_trade_key(make_order(1, Side::buy, 110'000, 2 * kLots));
+  execute_request(0, {make_order(1, Side::buy, 99'000, kLots)});
+  execute_as_trade_key(replacement);
   execute_request(0, {replacement});
   EXPECT_EQ(count_filled_lots(execute_request(1, {make_taker(Side::sell, 110'000, 2 * kLots)})), 2 * kLots);
+}
+
+TEST_F(LossBudgetTest, OwnersReplacementOfAnOrderThatATradeKeyPlacedStaysBudgeted) {
+  for (const std::uint32_t price : {95'000, 101'000}) {
+    start_with_trade_key();
+    execute_request(0, {make_order(1, Side::buy, 95'000, 4 * kLots)});
+    execute_as_trade_key(CancelOrder{{1}});
+    execute_as_trade_key(make_order(1, Side::sell, price, 4 * kLots));
+    ASSERT_THAT(list_rejections(execute_request(0, {ReplaceOrder{{1}, {95'000}, {4 * kLots}}})), testing::IsEmpty());
+    EXPECT_EQ(count_filled_lots(execute_request(1, {make_taker(Side::buy, 95'000, 4 * kLots)})),
+              block_.rules_version == 5 ? 4 * kLots : 0);
+  }
 }
 
 TEST_F(LossBudgetTest, OrderBeyondTheBudgetSetsNoFundingPremium) {
@@ -433,6 +468,117 @@ TEST_F(LossBudgetTest, ExemptLotsOfARestingStopLimitNeedNoBudgetToSetAFundingPre
     for (int count = 0; count < 8; ++count) execute_block();
     EXPECT_EQ(get_market().predicted_funding_rate_ppm < 0, loss_limit_ppm != 0) << loss_limit_ppm;
   }
+}
+
+// The trade key is a thief's for the upper bound, and an honest program's for the lower one.
+TEST_F(LossBudgetTest, ExemptLotsStayBetweenTheOwnersLotsAndTheirPeak) {
+  SKIP_UNLESS_RULES_VERSION(6);
+  constexpr std::int64_t kUnitLots = 100'000;
+  for (std::uint64_t seed = 1; seed <= get_seed_count() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    SeededRandom random{seed};
+    start_with_trade_key();
+    std::int64_t position = 8 * kUnitLots;
+    std::int64_t owner_lots = position;
+    std::int64_t peak_lots = position;
+    trade_at_mark_price(true, position);
+    place_stop_loss(2, {99'900});
+    if (random.draw_flag(0.5)) place_stop_loss(3, {99'800}, {}, Price{99'000});
+    for (int count = 0; count < 10; ++count) {
+      const bool is_owner = random.draw_flag(0.6);
+      const std::int64_t size = kUnitLots * random.draw_element({-5, -3, -1, 1, 3, 5});
+      if (position + size <= 0) continue;
+      trade_at_mark_price(is_owner, size);
+      position += size;
+      if (is_owner) owner_lots = std::clamp<std::int64_t>(owner_lots + size, 0, std::max(owner_lots, position));
+      peak_lots = std::max(peak_lots, owner_lots);
+    }
+    trade_at_mark_price(false, 20 * kUnitLots);
+    EXPECT_THAT(count_exempt_lots(), testing::AllOf(testing::Ge(owner_lots), testing::Le(peak_lots)));
+  }
+}
+
+TEST_F(LossBudgetTest, OwnersRoundTripsExemptNoLotsOfATradeKey) {
+  SKIP_UNLESS_RULES_VERSION(6);
+  for (const bool is_resting : {false, true}) {
+    start_with_trade_key();
+    execute_trade(0, 1);
+    place_stop_loss(2, {99'900}, {}, Price{99'000});
+    trade_at_mark_price(false, 4 * kLots);
+    if (is_resting) set_oracle_price(99'900);
+    for (int count = 0; count < 4; ++count) {
+      execute_request(1, {make_order(1, Side::sell, 98'950, kLots)});
+      ASSERT_EQ(count_filled_lots(execute_request(0, {make_taker(Side::buy, 98'950)})), kLots);
+      execute_request(1, {make_order(1, Side::buy, 98'950, kLots)});
+      ASSERT_EQ(count_filled_lots(execute_request(0, {make_taker(Side::sell, 98'950)})), kLots);
+    }
+    EXPECT_EQ(count_exempt_lots(), 2 * kLots) << is_resting;
+  }
+}
+
+TEST_F(LossBudgetTest, OwnersLaterStopLeavesAWaitingStopLossItsExemption) {
+  SKIP_UNLESS_RULES_VERSION(6);
+  for (const bool is_resting : {false, true}) {
+    for (const bool trades_again : {false, true}) {
+      start_with_trade_key();
+      execute_trade(0, 1);
+      place_stop_loss(2, {99'800});
+      trade_at_mark_price(false, kLots);
+      place_stop_loss(3, {99'900}, Quantity{kLots}, Price{99'000});
+      if (trades_again) trade_at_mark_price(false, kLots);
+      if (is_resting) set_oracle_price(99'900);
+      EXPECT_EQ(count_exempt_lots(), 2 * kLots) << is_resting << ' ' << trades_again;
+    }
+  }
+}
+
+TEST_F(LossBudgetTest, StopLimitThatRestedBeforeATradeKeysFillSharesItsExemption) {
+  SKIP_UNLESS_RULES_VERSION(6);
+  start_with_trade_key();
+  execute_trade(0, 1);
+  place_stop_loss(2, {99'800});
+  place_stop_loss(3, {99'900}, {}, Price{99'000});
+  set_oracle_price(99'900);
+  execute_request(1, {make_order(1, Side::sell, 98'900, kLots)});
+  ASSERT_EQ(count_filled_lots(execute_as_trade_key(make_taker(Side::buy, 98'900))), kLots);
+  EXPECT_EQ(count_exempt_lots(), kLots);
+}
+
+// A known issue: the prediction of a fill-or-kill order needs resting orders to share one exemption.
+TEST_F(LossBudgetTest, RestingStopLimitKeepsItsExemptionIfATradeKeyTradesAfterALaterStop) {
+  SKIP_UNLESS_RULES_VERSION(6);
+  start_with_trade_key();
+  execute_trade(0, 1);
+  place_stop_loss(2, {99'900}, Quantity{kLots}, Price{99'100});
+  trade_at_mark_price(false, kLots);
+  place_stop_loss(3, {99'800}, Quantity{kLots}, Price{99'000});
+  trade_at_mark_price(false, kLots);
+  execute_request(0, {SetTradeKeyLossLimit{0}});
+  for (const std::uint32_t price : {99'900, 99'800}) set_oracle_price(price);
+  const std::uint64_t exempt_lots = count_filled_lots(execute_request(1, {make_taker(Side::buy, 99'100, 2 * kLots)}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exempt_lots, 2 * kLots), "exempt_lots");
+}
+
+// The next two are known issues. An owner who protects an honest program's lots sends the same requests.
+TEST_F(LossBudgetTest, OwnersNewStopLossExemptsNoLotsOfAThief) {
+  SKIP_UNLESS_RULES_VERSION(6);
+  start_with_trade_key();
+  execute_trade(0, 1);
+  trade_at_mark_price(false, 4 * kLots);
+  place_stop_loss(2, {99'900});
+  const std::int64_t exempt_lots = count_exempt_lots();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exempt_lots, kLots), "exempt_lots");
+}
+
+TEST_F(LossBudgetTest, StopLossOfLotsThatTheOwnerHasClosedExemptsNoLotsOfAThief) {
+  SKIP_UNLESS_RULES_VERSION(6);
+  start_with_trade_key();
+  execute_trade(0, 1);
+  place_stop_loss(2, {99'900});
+  trade_at_mark_price(false, kLots);
+  execute_trade(1, 0);
+  const std::int64_t exempt_lots = count_exempt_lots();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exempt_lots, 0), "exempt_lots");
 }
 
 TEST_F(LossBudgetTest, NoDayHasMoreLossesThanTheLimit) {

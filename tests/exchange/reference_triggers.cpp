@@ -192,25 +192,46 @@ void ReferenceModel::update_exempt_lots(ModelTrigger& trigger, const ModelOrder&
   const Integer growth = order.side == trigger.side ? -Integer{lots} : Integer{lots};
   const bool is_entry = order.bracket_number != 0 && trigger.bracket_number == order.bracket_number;
   const Integer max_lots = kMaxOrderQuantity.value;
+  const bool is_limited = trigger.exempt_lots.has_value();
   if (order.is_from_trade_key) {
     trigger.exempt_lots = std::clamp<Integer>(trigger.exempt_lots.value_or(position - growth), 0,
                                               is_entry ? Integer{trigger.quantity.value().value} : max_lots);
+    trigger.owner_lots = std::min(is_limited ? trigger.owner_lots : max_lots, *trigger.exempt_lots);
     trigger.has_enlarged_entry = trigger.has_enlarged_entry || is_entry;
-  } else if (trigger.exempt_lots && (growth < 0 || is_entry || !trigger.has_enlarged_entry)) {
-    const Integer change = growth > 0 || order.is_fired ? growth : 0;
-    trigger.exempt_lots = std::clamp<Integer>(*trigger.exempt_lots + change, 0, std::min(position, max_lots));
+  } else if (is_limited && (growth < 0 || is_entry || !trigger.has_enlarged_entry)) {
+    follow_owner_fill(trigger, growth);
+    trigger.exempt_lots =
+        std::max(trigger.owner_lots, growth < 0 ? std::min(*trigger.exempt_lots, position) : *trigger.exempt_lots);
   }
 }
 
-void ReferenceModel::change_resting_exempt_lots(const OrderInfo& filled_order, Side side, const Integer& change) {
+void ReferenceModel::follow_owner_fill(ModelTrigger& trigger, const Integer& growth) const {
+  const Integer position =
+      std::min(get_reducible_lots(trigger.account, trigger.market, trigger.side), kMaxOrderQuantity.value);
+  trigger.owner_lots = std::clamp<Integer>(trigger.owner_lots + growth, 0, std::max(trigger.owner_lots, position));
+}
+
+void ReferenceModel::change_resting_exempt_lots(const OrderInfo& filled_order, std::uint64_t lots,
+                                                bool is_exempt_fill) {
   for (const ModelOrder& other : list_closing_orders(filled_order.account, filled_order.market)) {
-    if (other.side != side || other.order_id == filled_order.order_id || !other.trigger || !other.trigger->exempt_lots)
-      continue;
+    if (other.order_id == filled_order.order_id || !other.trigger || !other.trigger->exempt_lots) continue;
     ModelTrigger trigger = *other.trigger;
-    Integer lots = std::max<Integer>(*trigger.exempt_lots - other.filled_quantity.value, 0) + change;
-    if (change > 0) lots = std::min<Integer>(lots, get_reducible_lots(other.account, other.market, side));
-    trigger.exempt_lots = lots + other.filled_quantity.value;
+    const std::uint64_t filled_lots = other.filled_quantity.value;
+    const bool is_close = other.side == filled_order.side;
+    const Integer exempt_lots = *trigger.exempt_lots - filled_lots - (is_exempt_fill && is_close ? lots : 0);
+    trigger.owner_lots = std::max<Integer>(trigger.owner_lots - filled_lots, 0);
+    if (!is_exempt_fill) follow_owner_fill(trigger, is_close ? -Integer{lots} : Integer{lots});
+    trigger.exempt_lots = std::max(exempt_lots, trigger.owner_lots) + filled_lots;
+    trigger.owner_lots += filled_lots;
     orders_.at(other.order_id).trigger = std::make_shared<const ModelTrigger>(trigger);
+  }
+}
+
+void ReferenceModel::limit_waiting_exempt_lots(const OrderInfo& filled_order, const Integer& remaining_lots) {
+  for (const TriggerId id : list_triggers(filled_order.account, filled_order.market)) {
+    ModelTrigger& trigger = triggers_[id];
+    if (trigger.exempt_lots && trigger.side == filled_order.side)
+      trigger.exempt_lots = std::max(trigger.owner_lots, std::min(*trigger.exempt_lots, remaining_lots));
   }
 }
 
@@ -218,7 +239,7 @@ void ReferenceModel::add_exit_lots(const ModelOrder& entry, std::uint64_t lots) 
   if (rules_version_ >= 6 && lots > 0) {
     for (const TriggerId id : list_triggers(entry.account, entry.market))
       update_exempt_lots(triggers_[id], entry, lots);
-    if (!entry.is_from_trade_key) change_resting_exempt_lots(entry, get_opposite_side(entry.side), lots);
+    if (!entry.is_from_trade_key) change_resting_exempt_lots(entry, lots, false);
   }
   for (const TriggerId id : list_exits(entry.bracket_number)) resize_exit(id, triggers_[id].quantity.value() + lots);
 }
@@ -277,11 +298,12 @@ bool ReferenceModel::fire_trigger(TriggerId trigger_id) {
   std::get<TriggerOrderFired>(events_[event_index]).rejection = outcome;
   const OrderPlaced placed = outcome ? OrderPlaced{} : std::get<OrderPlaced>(events_.back());
   quantity.value -= placed.filled_quantity.value + placed.resting_quantity.value;
-  if (order.exempt_lots && !is_budgeted) {
+  if (order.exempt_lots && !is_budgeted && placed.filled_quantity.value > 0) {
     OrderInfo filled_order = terms;
     filled_order.account = order.account;
     filled_order.order_id = placed.order_id;
-    change_resting_exempt_lots(filled_order, order.side, -Integer{placed.filled_quantity.value});
+    change_resting_exempt_lots(filled_order, placed.filled_quantity.value, true);
+    limit_waiting_exempt_lots(filled_order, *order.exempt_lots - placed.filled_quantity.value);
   }
   for (const TriggerId id : list_exits(order.bracket_number))
     quantity.value == 0 ? cancel_trigger(id, CancelReason::exit_fired) : resize_exit(id, quantity);
@@ -291,13 +313,19 @@ bool ReferenceModel::fire_trigger(TriggerId trigger_id) {
         return remainder != nullptr && remainder->reason == CancelReason::trade_key_loss_limit;
       });
   request_ = nullptr;
-  if (rules_version_ >= 6 && (is_budgeted || order.exempt_lots) && order.is_reduce_only &&
-      placed.resting_quantity.value > 0) {
+  if (rules_version_ >= 6 && order.is_reduce_only && placed.resting_quantity.value > 0) {
+    orders_.at(placed.order_id).is_from_trade_key = is_budgeted || order.exempt_lots;
+    orders_.at(placed.order_id).is_placed_by_trade_key = order.is_from_trade_key;
+    if (!orders_.at(placed.order_id).is_from_trade_key) {
+      const std::uint64_t position =
+          get_reducible_lots(order.account, order.market, order.side) + placed.filled_quantity.value;
+      order.exempt_lots = order.owner_lots = std::min(position, kMaxOrderQuantity.value);
+    }
     orders_.at(placed.order_id).trigger = std::make_shared<const ModelTrigger>(order);
-    orders_.at(placed.order_id).is_from_trade_key = true;
   }
   if (rules_version_ >= 6 ? quantity.value == 0 || placed.resting_quantity.value > 0 : !exceeds_budget) return true;
   if (order.exempt_lots) order.exempt_lots = std::max<Integer>(*order.exempt_lots - placed.filled_quantity.value, 0);
+  order.owner_lots = std::max<Integer>(order.owner_lots - placed.filled_quantity.value, 0);
   const bool must_wait = rules_version_ >= 6 && is_blocked(terms);
   const bool continues_split = is_split && (order.exempt_lots == 0 || (order.limit_price && !find_first_order(terms)));
   if (!must_wait && !continues_split && !try_move_trigger_price(order)) return true;
@@ -325,7 +353,7 @@ void ReferenceModel::rearm_trigger(const ModelOrder& order) {
   trigger.entry_client_order_id.reset();
   trigger.bracket_number = 0;
   trigger.has_enlarged_entry = false;
-  if (trigger.exempt_lots) trigger.exempt_lots = 0;
+  if (trigger.exempt_lots) trigger.exempt_lots = trigger.owner_lots = 0;
   if (try_move_trigger_price(trigger)) add_trigger(trigger, std::nullopt);
 }
 

@@ -59,8 +59,9 @@ class Order:
     bracket_number: int = 0  # Common to an entry and its exits.
     cancel_scope: int | None = None  # Of the widest bulk cancel that has cancelled it. None while it is live.
     is_detached: bool = False
-    is_fired: bool = False
+    is_placed_by_trade_key: bool = False
     exempt_lots: int = 0  # Of a fired order: its first lots to fill, which are outside the loss budget.
+    owner_lots: int = 0  # As in Trigger, and also counted from its first lot.
 
     def count_exempt_lots(self) -> int:
         return max(0, self.exempt_lots - self.filled_quantity) if self.is_from_trade_key else 0

@@ -20,6 +20,10 @@ def compute_key_tag(key: bytes) -> int:
     return int.from_bytes(key[:2], "little") % 65_535
 
 
+def follow_owner_fill(owner_lots: int, growth: int, position: int) -> int:
+    return clamp_value(owner_lots + growth, 0, max(owner_lots, min(position, MAX_QUANTITY)))
+
+
 @dataclass(slots=True, eq=False)
 class Trigger:
     account: Account
@@ -28,6 +32,7 @@ class Trigger:
     bracket_number: int = 0
     key_tag: int | None = None
     exempt_lots: int | None = None  # None means no limit.
+    owner_lots: int = 0  # The position if no trade key had traded since its placement.
     has_enlarged_entry: bool = False
 
     def compute_overshoot(self, price: int) -> int:
@@ -255,12 +260,20 @@ class Triggers(Orders):
             growth = -lots if order.side == trigger.info["side"] else lots
             is_entry = 0 < order.bracket_number == trigger.bracket_number
             if order.is_from_trade_key and order.filled_quantity > order.exempt_lots:
-                old_lots = position - growth if trigger.exempt_lots is None else trigger.exempt_lots
-                trigger.exempt_lots = clamp_value(old_lots, 0, trigger.info["quantity"] if is_entry else MAX_QUANTITY)
+                if trigger.exempt_lots is None:
+                    trigger.exempt_lots = trigger.owner_lots = max(0, position - growth)
+                trigger.exempt_lots = min(trigger.exempt_lots, trigger.info["quantity"] if is_entry else MAX_QUANTITY)
+                trigger.owner_lots = min(trigger.owner_lots, trigger.exempt_lots)
                 trigger.has_enlarged_entry |= is_entry
             elif trigger.exempt_lots is not None and (growth < 0 or is_entry or not trigger.has_enlarged_entry):
-                change = growth if growth > 0 or order.is_fired else 0
-                trigger.exempt_lots = clamp_value(trigger.exempt_lots + change, 0, min(position, MAX_QUANTITY))
+                trigger.owner_lots = follow_owner_fill(trigger.owner_lots, growth, position)
+                kept_lots = min(trigger.exempt_lots, position) if growth < 0 else trigger.exempt_lots
+                trigger.exempt_lots = max(trigger.owner_lots, kept_lots)
+
+    def limit_waiting_exempt_lots(self, account: Account, market: Market, side: int, remaining_lots: int) -> None:
+        for trigger in self.list_triggers(account, market.index):
+            if trigger.exempt_lots is not None and trigger.info["side"] == side:
+                trigger.exempt_lots = max(trigger.owner_lots, min(trigger.exempt_lots, remaining_lots))
 
     def update_resting_exempt_lots(self, order: Order, lots: int, is_taker: bool) -> None:
         if order.is_from_trade_key and order.filled_quantity > order.exempt_lots:
@@ -268,12 +281,17 @@ class Triggers(Orders):
         for other in self.list_closing_orders(order.account, order.market):
             if other is order or other.id not in self.fired_triggers or self.fired_triggers[other.id].is_from_trade_key:
                 continue
-            remaining_lots = max(0, other.exempt_lots - other.filled_quantity)
-            if other.side != order.side:
-                position = order.account.get_reducible(order.market, other.side)
-                other.exempt_lots = other.filled_quantity + min(remaining_lots + lots, position)
-            elif order.is_from_trade_key or (is_taker and self.has_limited_exemption):
-                other.exempt_lots -= min(remaining_lots, lots)
+            is_close, position = other.side == order.side, order.account.get_reducible(order.market, other.side)
+            owner_lots = max(0, other.owner_lots - other.filled_quantity)
+            other.owner_lots = other.filled_quantity + follow_owner_fill(
+                owner_lots, -lots if is_close else lots, position
+            )
+            if is_close and (order.is_from_trade_key or (is_taker and self.has_limited_exemption)):
+                other.exempt_lots -= lots
+            other.exempt_lots = max(other.exempt_lots, other.owner_lots)
+        if order.id in self.fired_triggers and not self.fired_triggers[order.id].is_from_trade_key:
+            remaining_lots = order.exempt_lots - order.filled_quantity
+            self.limit_waiting_exempt_lots(order.account, order.market, order.side, remaining_lots)
 
     def add_exit_lots(self, entry: Order, lots: int, is_taker: bool) -> None:
         if self.rules_version >= 6 and lots:
@@ -338,14 +356,21 @@ class Triggers(Orders):
             filled_quantity, resting_quantity = map(int, self.events[-1][-2:])
             quantity -= filled_quantity + resting_quantity
         self.has_limited_exemption = False
+        if trigger.exempt_lots is not None and filled_quantity and not self.is_signed_by_trade_key:
+            self.limit_waiting_exempt_lots(account, market, side, trigger.exempt_lots - filled_quantity)
         for other in self.list_exits(account, market.index, trigger.bracket_number):
             if quantity:
                 self.resize_exit(other, quantity)
             else:
                 self.cancel_trigger(other, "exit_fired")
         can_need_budget = self.is_signed_by_trade_key or trigger.exempt_lots is not None
-        if self.rules_version >= 6 and can_need_budget and info["is_reduce_only"] and resting_quantity:
-            self.orders[self.last_order_id].is_from_trade_key = True
+        if self.rules_version >= 6 and info["is_reduce_only"] and resting_quantity:
+            if not can_need_budget:
+                position = account.get_reducible(market, side) + filled_quantity
+                trigger.exempt_lots = trigger.owner_lots = min(position, MAX_QUANTITY)
+            self.orders[self.last_order_id].is_from_trade_key = can_need_budget
+            self.orders[self.last_order_id].is_placed_by_trade_key = trigger.is_from_trade_key
+            self.orders[self.last_order_id].owner_lots = trigger.owner_lots
             self.orders[self.last_order_id].exempt_lots = trigger.exempt_lots or 0
             self.fired_triggers[self.last_order_id] = trigger
         blocked_ends = EVENT["RemainderCancelled"], CANCEL_REASON["trade_key_loss_limit"]
@@ -355,6 +380,7 @@ class Triggers(Orders):
         if not needs_retry:
             return
         trigger.exempt_lots = trigger.exempt_lots and max(0, trigger.exempt_lots - filled_quantity)
+        trigger.owner_lots = max(0, trigger.owner_lots - filled_quantity)
         can_rest = is_split and info["limit_price"] and not self.crosses_book(market, side, price)
         continues_split = can_rest or (is_split and not trigger.exempt_lots)
         if self.rules_version >= 6 and self.is_blocked(market, side, price):
@@ -378,7 +404,7 @@ class Triggers(Orders):
             return
         trigger.info.update(quantity=maker.open_quantity, entry_client_order_id=None)
         trigger.bracket_number, trigger.has_enlarged_entry = 0, False
-        trigger.exempt_lots = None if trigger.is_from_trade_key else 0
+        trigger.exempt_lots, trigger.owner_lots = None if trigger.is_from_trade_key else 0, 0
         if self.try_move_trigger_price(trigger, maker.market.mark):
             self.add_trigger(trigger, None)
 
