@@ -5,7 +5,7 @@
 
 namespace furrow::exchange {
 
-// Two traders and their trade keys add to long positions and protect them with stop-limits, in a thin book. Their loss
+// Two traders and their trade keys change long positions and protect them with stop-limits, in a thin book. Their loss
 // limits change, and a third account quotes and takes.
 class StopLimitFlow : public SeededRandom {
  public:
@@ -52,7 +52,7 @@ class StopLimitFlow : public SeededRandom {
       block.requests.push_back({.signer = make_key(kMaker), .actions = {action}});
     };
     const ClientOrderId id{draw_integer(1, 3)};
-    const std::uint64_t choice = draw_integer(0, 11);
+    const std::uint64_t choice = draw_integer(0, 12);
     if (choice < 3) {
       const Quantity quantity = draw_quantity();
       add_maker_action(PlaceOrder{{0}, Side::sell, {price_}, quantity, {0}});
@@ -86,6 +86,11 @@ class StopLimitFlow : public SeededRandom {
           {.signer = owner, .actions = {SetTradeKeyLossLimit{draw_element({0U, 10U, 100'000U, 100'000U})}}});
     } else if (choice == 10) {
       add_trader_action(ReplaceOrder{id, draw_price(-20, 2), draw_quantity()});
+    } else if (choice == 11) {
+      const Price price = draw_price(-25, -21);
+      add_maker_action(PlaceOrder{{0}, Side::buy, price, draw_quantity(), {0}});
+      add_trader_action(PlaceOrder{{0}, Side::sell, price, draw_quantity(), {0}, immediate_or_cancel, true});
+      add_maker_action(CancelOrder{{0}});
     } else {
       add_trader_action(CancelTriggerOrder{id});
     }
