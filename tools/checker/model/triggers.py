@@ -262,7 +262,8 @@ class Triggers(Orders):
             if order.is_from_trade_key and order.filled_quantity > order.exempt_lots:
                 if trigger.exempt_lots is None:
                     trigger.exempt_lots = trigger.owner_lots = max(0, position - growth)
-                trigger.exempt_lots = min(trigger.exempt_lots, trigger.info["quantity"] if is_entry else MAX_QUANTITY)
+                max_lots: int = trigger.info["quantity"] if is_entry else MAX_QUANTITY
+                trigger.exempt_lots = min(trigger.exempt_lots, max_lots)
                 trigger.owner_lots = min(trigger.owner_lots, trigger.exempt_lots)
                 trigger.has_enlarged_entry |= is_entry
             elif trigger.exempt_lots is not None and (growth < 0 or is_entry or not trigger.has_enlarged_entry):
