@@ -487,3 +487,5 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [race-in-the-heap-account](bugs/race-in-the-heap-account.md) | The simulator's heap account had a data race |
 | [central-site-stayed-inline](bugs/central-site-stayed-inline.md) | Validators at a central site kept the inline route |
 | [thief-blocked-its-revocation](bugs/thief-blocked-its-revocation.md) | A stolen trade key could block its revocation |
+| [exempt-lots-without-an-invariant](bugs/exempt-lots-without-an-invariant.md) | The exempt lots erred in both directions |
+| [owner-replaced-a-thiefs-order](bugs/owner-replaced-a-thiefs-order.md) | The owner's replacement exempted a thief's order |

@@ -26,7 +26,7 @@ The prediction of a fill-or-kill order and the funding sample subtract the exemp
 
 It subtracted the fills of any fired order of the owner. An independent, model-run test gave the owner a stop-limit for its 10,000 lots, bought 10,000 with a trade key, and let the owner sign a second stop-limit for those.
 The second has no limit on its exemption, but its fill used up the first one's, and half of the position stayed open. Now a resting order loses exempt lots only when another order fills exempt lots of its own, as maker or taker.
-`LossBudgetTest.OwnersLaterStopLeavesARestingStopLimitItsExemption` shows it. A trigger order that has not fired still loses exempt lots to any fired order of the owner.
+`LossBudgetTest.OwnersLaterStopLeavesARestingStopLimitItsExemption` shows it. Trigger orders that have not fired have [their own rule](exempt-lots-without-an-invariant.md).
 
 ## Tests
 
