@@ -456,6 +456,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [split-stop-limit-drops-lots](bugs/split-stop-limit-drops-lots.md) | A resting split stop-limit drops a trade key's lots |
 | [ccxt-trade-download-was-quadratic](bugs/ccxt-trade-download-was-quadratic.md) | A download of `fetchMyTrades` took quadratic time |
 | [censor-led-again-before-its-demotion](bugs/censor-led-again-before-its-demotion.md) | A censor led again before its demotion |
+| [last-archive-replaced](bugs/last-archive-replaced.md) | Replacing the last archive lost history |
 | [connecting-peer-counted-as-holder](bugs/connecting-peer-counted-as-holder.md) | A connecting peer counted as a holder of the history |
 | [damaged-epochs-file-was-silent](bugs/damaged-epochs-file-was-silent.md) | Damage to the epochs file was not logged |
 | [early-replacement-retired-last-holders](bugs/early-replacement-retired-last-holders.md) | A faulty leader could replace the last holders of the history |

@@ -5,7 +5,7 @@ Status: current.
 ## Problem
 
 Two documented procedures lost committed results: [replacing validators](bugs/replacements-lost-history.md), and [repairing damaged results](bugs/damaged-results-not-recomputed.md). Both relied on the operator.
-A fix could add no peer message, because nodes of 0.5.0 must still take part. The rejected options were not built.
+A fix could add no type of peer message, because nodes of 0.5.0 must still take part. The rejected options were not built.
 
 ## Replacements
 
@@ -25,16 +25,32 @@ Replacing a validator that is no holder removes no complete copy, so it now need
 
 The gateway refuses a change that would wait, which gives the operator the cause and spares the replaced validator its drain. Leaders check again, for changes that were submitted together.
 
-It also counted a validator that prunes as a holder, so replacing the only *archive*, a validator without a retention limit, lost 1,294 heights (`replaced_archive_validator_loses_history`). Now no change replaces all complete archives.
+### Archives
+
+That rule also counted a validator that prunes as a holder, so replacing the only *archive*, a validator without a retention limit, lost 1,294 heights (`replaced_archive_validator_loses_history`).
+The rule is now: **a possible archive is replaced only if a complete one remains.**
+
+- Every validator is a *possible* archive, unless it has reported a limit or has been disconnected for 10 minutes while the observer had a quorum's links. So a restarted observer needs no stored state.
+- An archive is *complete* if it is connected and reports that it has caught up and lacks no height, or has found no source for its gaps for 10 minutes.
 
 | How a validator learns who the archives are | Verdict |
 |---|---|
-| Ask every peer for its limits | A request and an answer on every link, also where nobody prunes |
 | Protect the validator with the longest retention | With different disk sizes, one validator could never be replaced, for heights that it prunes anyway |
-| **A validator with a limit sends a `HistoryRequest` without gaps on each link** | Chosen. 0.5.0 answers it as unavailable. |
+| A validator with a limit marks each link, and the rest is inferred from links and requests | Built first. It [lost history](bugs/last-archive-replaced.md) in about eight ways, and each patch of the inference broke another case |
+| Each validator reports its ranges of heights | A faulty one claims heights that are lost everywhere, so this needs the same timeout, and then adds nothing |
+| A new message type | 0.5.0 closes the link, and the handshake has no field for features |
+| **A `HistoryReport` inside an unsolicited response** | Chosen. 0.5.0 ignores it. Where nobody prunes, only a validator that backfills sends one |
 
-The cost: where all others prune, the archive's key is replaced only after another validator has copied its history, or after it has set a limit or disconnected. The claim is not verified, so a faulty validator can delay its own replacement
-there, until another validator runs without limits. Verifying it would not help, because a faulty validator can really hold the last copy.
+| A voter accepts a replacement | Verdict |
+|---|---|
+| Always | Built first. A faulty leader, or one of 0.5.0, replaces the last archive |
+| If its own view permits it | A faulty validator reports a limit to the leader alone, and gets it demoted. So does a voter that has restarted since a validator died |
+| **If its own view or those of f + 1 permit it, while a leader needs a quorum's** | Chosen. The quorum has f + 1 honest validators, whose views every voter gets, and f + 1 views include an honest one |
+
+Views carry their epoch, so that two archives cannot be replaced in turn by the same views. A voter also uses the views of the last 5 s, because a faulty validator could change its report just as the leader proposes.
+
+A false claim to be the last archive cannot be told from a true one. It ends 10 minutes after any honest validator has removed its limits and found nothing to download.
+A false claim to be a complete successor stays open. Requiring f + 1 successors would take 34 archives of 100, and a challenge proves nothing, because the claimant can fetch the answer from the real archive, or erase its copy afterwards.
 
 ### Peers on new links
 
@@ -48,7 +64,7 @@ A peer counted as a holder from the start of its link, [before it could show a g
 | **5 s after its first `CommitAnnouncement` and its last `GapRequest`** | Chosen. 0.5.0 sends both |
 
 Until then it counts like a disconnected validator, so it can be replaced with f + 1 holders, unless it may be the last complete archive. A link that starts while this node has no block is exempt, so a new chain does not wait.
-A restarted node sends nothing while it restores its own snapshot. If that takes over 5 s, it counts as a holder until its next request.
+A restarted node requests nothing while it restores its own snapshot, so after 2.5 s it sends a `HistoryReport`, and is no holder until it reports the end of its backfill.
 
 ### The drain of a waiting change
 
@@ -73,8 +89,7 @@ A faulty leader, or one of 0.5.0, could [propose a signed change early](bugs/ear
 An honest leader proposes only while at most f honest validators lack the history, and a refusal needs 2f + 1 − k validators that show a gap or are disconnected, where k is the number of replaced keys. So faulty validators need f + 1 − k
 honest ones without the history, 23 of 100, to cost an honest leader its term. No rule avoids that: with four validators, a backfilling one sees the same if the leader is faulty and the second gap is real, or if the leader is honest and that gap is a lie.
 
-Three limits remain. A faulty leader can replace the last archive early, because a voter cannot verify who the archives are. A validator of 0.5.0, or a faulty one, counts as an archive whatever it retains. And no node can keep an operator from
-erasing its disk. The documented steps cover all three.
+No node can keep an operator from erasing its disk, or from setting a limit on the last archive.
 
 ## Damaged results
 

@@ -12,6 +12,6 @@ Status: fixed. Found by `connecting_node_counts_as_holder`, on real processes.
 
 **Failed first attempt.** It treated an unchecked archive as an incomplete one. `restarted_archive_is_replaced` found that the only complete archive could then be replaced for 5 s after its restart, while another archive was backfilling,
 because a change only had to spare one of the incomplete archives. Now, while no archive is known to be complete, no change replaces an unchecked one. Listing only the unchecked archives would not suffice: of two that restart together,
-either may be the complete one (`HistoryTest.NoChangeReplacesARestartedArchiveThatMayBeTheLastCompleteOne`).
+either may be the complete one (`ArchiveReportTest.NoChangeReplacesARestartedArchiveThatMayBeTheLastCompleteOne`).
 
 **Cost.** For about 5 s after its restart, a validator neither accepts nor proposes a replacement; `furrow governance submit` retries. No message was added.

@@ -9,5 +9,5 @@ Now no validator accepts or proposes a change of a validator key unless it and a
 
 `test_replacement_waits_until_a_quorum_has_the_history`, `HistoryTest.HistoryIsScarceUnlessTheNodeAndAQuorumHoldIt` and `ChangePoolTest.NoKeyIsReplacedWhileTheHistoryIsScarce` check it.
 The first fix ignored which validator a change replaces, so a dead one could not be replaced while another was backfilling. A validator without a copy now needs only f + 1 holders (`test_a_stopped_validator_is_replaced_while_another_backfills`).
-It also took validators that prune for holders, so the last one without a retention limit could be replaced (`test_the_last_validator_without_a_retention_limit_is_not_replaced`, `HistoryTest.NoChangeReplacesTheLastCompleteArchive`).
+It also took validators that prune for holders, so the last one without a retention limit could be replaced (`test_the_last_validator_without_a_retention_limit_is_not_replaced`, `ArchiveReportTest.NoChangeReplacesTheLastCompleteArchive`).
 The cost is that a holder's replacement waits while more than f validators are down or backfilling, and for up to 5 s afterwards. That includes the rotation of a stolen key.

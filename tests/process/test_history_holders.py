@@ -70,27 +70,55 @@ def test_a_stopped_validator_is_replaced_while_another_backfills(start_localnet)
     assert backfilling_validator.fetch_json("/v1/status")["missing_height_count"] > 0
 
 
+def restart_validator(validator, command):
+    validator.kill_process(signal.SIGTERM)
+    validator.command = command
+    validator.restart_process()
+
+
 def test_the_last_validator_without_a_retention_limit_is_not_replaced(start_localnet):
-    localnet = start_localnet()
-    operators = Operators(localnet)
+    localnet = start_localnet("--set", "storage.segment_bytes=20000", "--set", "storage.snapshot_interval_blocks=10")
+    operators, (*pruning_validators, archive) = Operators(localnet), localnet.validators
+    successor, block_path = pruning_validators[2], f"/v1/blocks/{archive.get_committed_height()}"
+    assert archive.fetch_json(block_path)
     key_file, public_key = operators.create_key()
     proposal_file = operators.propose_change({"update_validators": [{"index": 3, "public_key": public_key}]})
     operators.sign_proposal(proposal_file, [*operators.key_files, key_file])
 
-    def restart_validator(validator, command):
-        validator.kill_process(signal.SIGTERM)
-        validator.command = command
-        validator.restart_process()
+    def expect_refusal(validators):
+        for validator in validators:
+            wait_until_voting(validator)
+        for validator in validators:
+            wait_until(
+                lambda node=validator: node.fetch_json("/v1/status")["connected_peer_count"] == len(validators) - 1,
+                "it connects",
+            )
+        result = localnet.run_client(
+            "governance", "submit", proposal_file, "--timeout-s", 2, expected_exit_code=ExitCode.RESOURCE_UNAVAILABLE
+        )
+        assert "last validator without a retention limit" in result.stderr
+
+    for validator in pruning_validators:
+        restart_validator(validator, [*validator.command, "--set=storage.retention_age_s=1"])
         wait_until_voting(validator)
+    for validator in pruning_validators:
+        wait_until(lambda node=validator: not node.try_fetch_json(block_path), "it prunes")
+    expect_refusal(localnet.validators)
 
-    for validator in localnet.validators[:3]:
-        restart_validator(validator, [*validator.command, "--set=storage.retention_age_s=86400"])
-    for validator in localnet.validators:
-        wait_until(lambda node=validator: node.fetch_json("/v1/status")["connected_peer_count"] == 3, "it connects")
-    result = localnet.run_client(
-        "governance", "submit", proposal_file, "--timeout-s", 2, expected_exit_code=ExitCode.RESOURCE_UNAVAILABLE
-    )
-    assert "last validator without a retention limit" in result.stderr
+    # Nothing commits from the archive's stop until the successor runs without a limit, so no height is lost everywhere.
+    successor.kill_process(signal.SIGTERM)
+    archive.kill_process(signal.SIGTERM)
+    successor.command = successor.command[:-1]
+    successor.restart_process()
+    wait_until_voting(successor)
+    wait_until(lambda: successor.fetch_metrics()["furrow_sync_lost_heights"] > 0, "it finds no source")
+    expect_refusal(pruning_validators)
 
-    restart_validator(localnet.validators[2], localnet.validators[2].command[:-1])
+    # No running validator has seen the archive.
+    for validator in pruning_validators[:2]:
+        restart_validator(validator, validator.command)
+    expect_refusal(pruning_validators)
+
+    archive.restart_process()
     assert "Epoch 1 has the id" in localnet.run_client("governance", "submit", proposal_file).stdout
+    assert successor.fetch_json(block_path)

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "consensus/certificates.h"
@@ -6,6 +5,7 @@
 #include "sim/random_run.h"
 #include "sim/running_cluster.h"
 #include "sim/scripted_peers.h"
+#include "sync/archive_holders.h"
 
 namespace furrow::sim {
 namespace {
@@ -174,14 +174,43 @@ TEST_F(HistoryRuleTest, ReplacesAValidatorThatIsNoHolder) { EXPECT_TRUE(is_repla
 
 TEST_F(HistoryRuleTest, FaultyValidatorsAloneCauseNoRefusal) { EXPECT_TRUE(is_replacement_accepted(2, {0})); }
 
-// Expected to fail: a known issue. A voter cannot verify which peers prune, so only leaders protect the last archive.
-TEST_F(HistoryRuleTest, RefusesToReplaceTheLastArchive) {
-  for (std::size_t index = 0; index < 3; ++index)
-    send_message(index, SyncPeerMessage{SyncRequest{1, HistoryRequest{}}});
-  const PeerIndex archive = get_subject().get_validator();
-  ASSERT_EQ(get_subject().get_view().sync.archive_validators, std::vector{archive});
-  const Block block = propose_closing_block({parent_qc}, EpochEnd{operators.sign_key_change(archive, false)});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(find_vote(block)), "find_vote");
+class ArchiveRuleTest : public BoundaryRuleTest {
+ protected:
+  // The first `permit_count` peers report a view that permits any replacement.
+  void report_limits(std::size_t permit_count, EpochNumber epoch = 0) {
+    for (std::size_t index = 0; index < 3; ++index) {
+      sync::HistoryReport report{.has_limit = true, .is_backfilling = false};
+      if (index < permit_count) report.view = {.epoch = epoch};
+      send_message(index, sync::encode_history_report(report));
+    }
+    get_cluster().get_simulator().run_for(sync::ArchiveHolders::kUpdateInterval);
+  }
+
+  bool is_subject_replaced() {
+    const EpochEnd epoch_end{operators.sign_key_change(get_subject().get_validator(), false)};
+    return find_vote(propose_closing_block({parent_qc}, epoch_end)).has_value();
+  }
+};
+
+TEST_F(ArchiveRuleTest, RefusesToReplaceTheLastArchive) {
+  report_limits(1);
+  EXPECT_FALSE(is_subject_replaced());
+}
+
+TEST_F(ArchiveRuleTest, AcceptsWhatMoreThanTheFaultyValidatorsPermit) {
+  report_limits(2);
+  EXPECT_TRUE(is_subject_replaced());
+}
+
+TEST_F(ArchiveRuleTest, AcceptsWhatWasPermittedJustBeforeTheProposal) {
+  report_limits(2);
+  report_limits(0);
+  EXPECT_TRUE(is_subject_replaced());
+}
+
+TEST_F(ArchiveRuleTest, IgnoresTheViewsOfAnotherEpoch) {
+  report_limits(3, 1);
+  EXPECT_FALSE(is_subject_replaced());
 }
 
 TEST_F(BoundaryRuleTest, RefusesToActivateARulesVersionThatItLacks) {

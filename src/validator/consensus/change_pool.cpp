@@ -123,15 +123,49 @@ bool ChangePool::is_ready(const Entry& entry, MonotonicTime now) const {
   }
   const std::vector<PeerIndex> replaced_indexes = list_replaced_indexes(change);
   return replaced_indexes.empty() ||
-         (now >= entry.hold_start_time + kDrainTime && sync_status_.can_replace_keys(replaced_indexes));
+         (now >= entry.hold_start_time + kDrainTime && can_propose_replacement(replaced_indexes));
+}
+
+bool ChangePool::is_permitted(const ArchiveView& view, const std::vector<PeerIndex>& replaced_indexes) const {
+  // A view of an earlier epoch can count an archive that has been replaced since.
+  return view.epoch == context_.chain.get_epoch().number && view.permits_replacement(replaced_indexes);
+}
+
+std::size_t ChangePool::count_permits(const std::vector<ArchiveView>& views,
+                                      const std::vector<PeerIndex>& replaced_indexes) const {
+  return static_cast<std::size_t>(
+      std::ranges::count_if(views, [&](const ArchiveView& view) { return is_permitted(view, replaced_indexes); }));
+}
+
+bool ChangePool::can_propose_replacement(const std::vector<PeerIndex>& replaced_indexes) const {
+  const SharedArchiveViews& views = sync_status_.archive_views;
+  return sync_status_.can_replace_keys(replaced_indexes) &&
+         (!views || count_permits(*views, replaced_indexes) >= context_.chain.get_quorum_size());
 }
 
 void ChangePool::set_sync_status(const SyncStatus& status, MonotonicTime now) {
   for (auto& [authority, entry] : entries_) {
-    if (!sync_status_.can_replace_keys(list_replaced_indexes(entry.signed_change.change))) entry.hold_start_time = now;
+    if (!can_propose_replacement(list_replaced_indexes(entry.signed_change.change))) entry.hold_start_time = now;
   }
+  std::erase_if(earlier_archive_views_, [&](const auto& entry) { return now >= entry.first; });
+  const SharedArchiveViews& views = sync_status_.archive_views;
+  const bool has_new_views = status.archive_views != views;
+  if (views && has_new_views) earlier_archive_views_.emplace_back(now + kArchiveViewLifetime, views);
+  // A faulty peer can change the views at will, which must not prolong a drain.
+  if (!has_new_views || status.scarce_history_holders != sync_status_.scarce_history_holders) restart_drain(now);
   sync_status_ = status;
-  restart_drain(now);
+}
+
+bool ChangePool::retires_last_archive(const Change& change, MonotonicTime now) const {
+  const std::vector<PeerIndex> replaced_indexes = list_replaced_indexes(change);
+  if (replaced_indexes.empty() || !sync_status_.archive_views) return false;
+  const auto is_accepted = [&](const std::vector<ArchiveView>& views) {
+    return is_permitted(views.front(), replaced_indexes) ||
+           count_permits(views, replaced_indexes) > context_.chain.get_max_faulty_count();
+  };
+  return !is_accepted(*sync_status_.archive_views) &&
+         std::ranges::none_of(earlier_archive_views_,
+                              [&](const auto& entry) { return now < entry.first && is_accepted(*entry.second); });
 }
 
 bool ChangePool::retires_last_holders(const Change& change) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "consensus/peer_limits.h"
@@ -19,6 +20,8 @@ class ChangePool {
   // While this validator's replacement waits for the history, it drains only for this long after each event that may
   // let a leader propose it. That exceeds the time for which a peer on a new link is no holder.
   static constexpr Duration kWaitingDrainTime = std::chrono::seconds{8};
+  // A voter also accepts a replacement by the archive views of this long ago, which the leader may have acted on.
+  static constexpr Duration kArchiveViewLifetime = std::chrono::seconds{5};
   // For the quorum's activations, which can wait for days, and again for its other changes. A sole operator has one.
   static constexpr std::size_t kQuorumCapacity = 8;
   // An expired change uses its capacity until this long after its arrival, which limits each signer's rate.
@@ -46,6 +49,9 @@ class ChangePool {
   // The voters' rule against a leader that does not wait: whether `change` replaces a holder of the history and leaves
   // at most f others. It is weaker than the leaders' rule, so that faulty validators alone cannot cause a refusal.
   [[nodiscard]] bool retires_last_holders(const Change& change) const;
+  // The voters' rule for archives: whether neither this validator's view nor those of f + 1 validators permit `change`.
+  // A leader waits for a quorum's views, so f + 1 honest validators have sent theirs to every voter.
+  [[nodiscard]] bool retires_last_archive(const Change& change, MonotonicTime now) const;
 
   void record_signal(PeerIndex peer, RulesSignal signal);
   void remove_signal(PeerIndex peer) { signals_.erase(peer); }
@@ -70,6 +76,11 @@ class ChangePool {
   // Returns null if the change is dropped.
   [[nodiscard]] Entry* find_or_add_entry(PeerIndex sender, SignedChange signed_change, Instant now);
   [[nodiscard]] bool is_ready(const Entry& entry, MonotonicTime now) const;
+  [[nodiscard]] bool is_permitted(const ArchiveView& view, const std::vector<PeerIndex>& replaced_indexes) const;
+  [[nodiscard]] std::size_t count_permits(const std::vector<ArchiveView>& views,
+                                          const std::vector<PeerIndex>& replaced_indexes) const;
+  // The leaders' rule for the history.
+  [[nodiscard]] bool can_propose_replacement(const std::vector<PeerIndex>& replaced_indexes) const;
 
   const ComponentContext& context_;
   const LinkTable& links_;
@@ -79,6 +90,8 @@ class ChangePool {
   MonotonicTime activation_retry_time_;
   MonotonicTime waiting_drain_end_time_;
   SyncStatus sync_status_;
+  // With their expiry times. Sync's update interval bounds their number.
+  std::deque<std::pair<MonotonicTime, SharedArchiveViews>> earlier_archive_views_;
 };
 
 }  // namespace furrow::consensus

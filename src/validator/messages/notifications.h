@@ -48,6 +48,26 @@ struct BlockCommitted {
   std::shared_ptr<const QuorumCertificate> certificate;
 };
 
+// What one validator knows of the archives, which are the validators without a retention limit.
+struct ArchiveView {
+  EpochNumber epoch = 0;
+  // All validators, except those that have reported a limit or have been disconnected for long.
+  BoundedVector<PeerIndex, kMaxValidatorCount> possible_archives;
+  // The connected archives that report all the history that can be downloaded.
+  BoundedVector<PeerIndex, kMaxValidatorCount> complete_archives;
+  FURROW_RECORD(ArchiveView, epoch, possible_archives, complete_archives)
+
+  // A possible archive is replaced only if a complete one remains.
+  [[nodiscard]] bool permits_replacement(const std::vector<PeerIndex>& validators) const {
+    const auto is_replaced = [&](PeerIndex archive) {
+      return std::ranges::find(validators, archive) != validators.end();
+    };
+    return !std::ranges::all_of(complete_archives, is_replaced) || std::ranges::none_of(possible_archives, is_replaced);
+  }
+};
+// This validator's view, and then those of its connected peers. Null while no validator is known to have a limit.
+using SharedArchiveViews = std::shared_ptr<const std::vector<ArchiveView>>;
+
 // From sync to mempool and gateway, at start and on each change. A validator counts as syncing until told otherwise.
 struct SyncStatus {
   bool is_syncing = true;
@@ -62,19 +82,12 @@ struct SyncStatus {
   bool is_history_scarce = false;
   // While the history is scarce, only these validators' keys are replaced. They hold no copy, and f + 1 others do.
   std::vector<PeerIndex> replaceable_validators;
-  // The validators without a retention limit, if others have one. No change replaces all of them.
-  std::vector<PeerIndex> archive_validators;
-  // While no archive is known to be complete: those that may be. No change replaces any of them.
-  std::vector<PeerIndex> unchecked_archives;
+  SharedArchiveViews archive_views;
   // While the history is scarce: the connected validators, this one included, that have shown no gap in it.
   std::vector<PeerIndex> scarce_history_holders;
 
   [[nodiscard]] bool includes_all_archives(const std::vector<PeerIndex>& validators) const {
-    const auto is_included = [&](PeerIndex archive) {
-      return std::ranges::find(validators, archive) != validators.end();
-    };
-    return std::ranges::any_of(unchecked_archives, is_included) ||
-           (!archive_validators.empty() && std::ranges::all_of(archive_validators, is_included));
+    return archive_views && !archive_views->front().permits_replacement(validators);
   }
 
   [[nodiscard]] bool can_replace_keys(const std::vector<PeerIndex>& validators) const {

@@ -1,82 +1,77 @@
 #pragma once
 
-#include <map>
-
-#include "sync/gap_poll.h"
+#include "messages/component.h"
 #include "sync/history_holders.h"
 
 namespace furrow::sync {
 
-// Tracks the archives: the connected validators without a retention limit. A validator with a limit reports that on
-// each link, by a HistoryRequest without gaps, which release 0.5.0 accepts and never sends.
+// What a validator tells the others about the history, on each link and at each change.
+struct HistoryReport {
+  bool has_limit = false;
+  bool is_backfilling = true;  // As in SyncStatus.
+  bool is_complete_archive = false;
+  std::optional<ArchiveView> view;  // Absent until the sender knows of a validator with a retention limit.
+  FURROW_RECORD(HistoryReport, has_limit, is_backfilling, is_complete_archive, view)
+};
+
+// Release 0.5.0 closes a link on an unknown message, so a report is sent as an unsolicited response, which it ignores.
+[[nodiscard]] SyncPeerMessage encode_history_report(const HistoryReport& report);
+[[nodiscard]] std::optional<HistoryReport> decode_history_report(const SyncPeerMessage& message);
+
+// Exchanges HistoryReports, and derives this validator's ArchiveView from them. Where no validator has a retention
+// limit, only one that backfills for long sends reports. A follower does nothing.
 class ArchiveHolders {
  public:
-  explicit ArchiveHolders(const ComponentContext& context) : context_{context} {}
+  // Heights that cannot be downloaded for this long count as lost: those of a disconnected validator, and the gaps of
+  // an archive. So neither a lost machine nor a false claim blocks a replacement for ever.
+  static constexpr Duration kLossTimeout = std::chrono::minutes{10};
+  // The least time between two updates, which bounds the messages that a faulty peer's reports can cause.
+  static constexpr Duration kUpdateInterval = std::chrono::milliseconds{250};
+  // A validator that restores its snapshot requests nothing, so it reports that before peers count it as a holder.
+  static constexpr Duration kBackfillReportDelay = HistoryHolders::kGapLifetime / 2;
 
-  void set_retention(const RetentionLimits& retention, const LinkTable& links) {
-    has_limit_ = retention != RetentionLimits{} && context_.chain.is_validator(context_.self);
-    for (const PeerIndex peer : links.get_connected_peers()) report_limit(peer);
-  }
+  ArchiveHolders(const ComponentContext& context, const LinkTable& links, HistoryHolders& holders);
 
-  void handle_link_change(LinkChanged change) {
-    peers_.erase(change.peer);
-    if (change.is_up && context_.chain.is_validator(change.peer)) report_limit(change.peer);
-  }
+  void set_retention(const RetentionLimits& retention);
+  void set_epoch(EpochNumber epoch) { epoch_ = epoch; }
+  void set_disk_short(bool is_disk_short) { is_disk_short_ = is_disk_short; }
+  void record_download(MonotonicTime now) { gap_loss_time_ = now + kLossTimeout; }
+  // Call it after `links` has the change.
+  void handle_link_change(LinkChanged change, MonotonicTime now);
+  void handle_report(PeerIndex peer, HistoryReport report);
+  void advance(const SyncStatus& status, NextDeadline& deadline);
 
-  void observe_message(PeerIndex peer, const SyncPeerMessage& message, MonotonicTime now) {
-    if (!context_.chain.is_validator(peer)) return;
-    if (std::holds_alternative<CommitAnnouncement>(message)) peers_[peer].is_storage_open = true;
-    const auto* const request = std::get_if<SyncRequest>(&message);
-    const auto* const history = request != nullptr ? std::get_if<HistoryRequest>(&request->body) : nullptr;
-    if (history == nullptr) return;
-    if (history->gaps.empty()) {
-      peers_[peer].has_limit = true;
-    } else {
-      // Unlike in HistoryHolders, heights that this node has pruned count too.
-      peers_[peer].gap_end_time = now + HistoryHolders::kGapLifetime;
-    }
-  }
-
-  struct Archives {
-    std::vector<PeerIndex> validators;  // The complete archives, or else all others.
-    std::vector<PeerIndex> unchecked;   // If none is complete: those that have requested no history.
-  };
-
-  // Empty if no validator is known to have a limit.
-  [[nodiscard]] Archives list_archives(const HistoryHolders& holders, const LinkTable& links, bool is_backfilling,
-                                       NextDeadline& deadline) const {
-    if (!has_limit_ && std::ranges::none_of(peers_, [](const auto& entry) { return entry.second.has_limit; }))
-      return {};
-    std::vector<PeerIndex> complete;
-    std::vector<PeerIndex> incomplete;
-    std::vector<PeerIndex> unchecked;
-    if (!has_limit_) (is_backfilling ? incomplete : complete).push_back(context_.self);
-    for (const auto& [index, peer] : peers_) {
-      if (peer.has_limit || !peer.is_storage_open) continue;
-      const bool has_gap = !deadline.poll_timer(peer.gap_end_time);
-      const bool is_complete = !has_gap && holders.is_holder(links, index);
-      (is_complete ? complete : incomplete).push_back(index);
-      if (!has_gap && !is_complete) unchecked.push_back(index);
-    }
-    return complete.empty() ? Archives{incomplete, unchecked} : Archives{complete, {}};
-  }
+  // For SyncStatus::archive_views.
+  [[nodiscard]] const SharedArchiveViews& get_views() const { return views_; }
 
  private:
   struct Peer {
-    bool has_limit = false;
-    bool is_storage_open = false;  // A validator knows its limits only from then on.
-    MonotonicTime gap_end_time = MonotonicTime::min();
+    bool has_limit = false;  // Unlike the next two, it outlasts the link.
+    bool is_complete_archive = false;
+    std::optional<ArchiveView> view;
+    MonotonicTime disconnect_time = MonotonicTime::min();
   };
 
-  // Sync ignores the answer, which has this request id and is no GapResponse.
-  void report_limit(PeerIndex peer) const {
-    if (has_limit_)
-      context_.outbox.send_to_peer(peer, SyncPeerMessage{SyncRequest{GapPoll::kRequestId, HistoryRequest{}}});
-  }
+  [[nodiscard]] HistoryReport make_report(const SyncStatus& status, NextDeadline& deadline);
+  [[nodiscard]] ArchiveView make_view(bool is_complete_archive, NextDeadline& deadline) const;
+  void publish_views();
 
   const ComponentContext& context_;
-  std::map<PeerIndex, Peer> peers_;
+  const LinkTable& links_;
+  HistoryHolders& holders_;
+  std::vector<Peer> peers_;
+  EpochNumber epoch_ = 0;
   bool has_limit_ = false;
+  bool is_limit_known_ = false;  // Of any validator.
+  bool is_disk_short_ = false;
+  bool has_new_peer_view_ = false;
+  MonotonicTime gap_loss_time_;
+  std::optional<MonotonicTime> backfill_start_time_;
+  // A disconnected peer's timeout runs only while this validator has a quorum's links.
+  std::optional<MonotonicTime> quorum_start_time_;
+  MonotonicTime next_update_time_ = MonotonicTime::min();
+  std::optional<HistoryReport> sent_report_;
+  SharedArchiveViews views_;
 };
 
 }  // namespace furrow::sync

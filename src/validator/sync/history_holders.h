@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "common/deadline.h"
 #include "messages/link_table.h"
@@ -18,7 +19,14 @@ class HistoryHolders {
 
   void record_gap(PeerIndex validator, MonotonicTime now) { gap_end_times_[validator] = now + kGapLifetime; }
 
+  // From the peer's HistoryReport.
+  void set_backfilling(PeerIndex validator, bool is_backfilling) {
+    backfilling_peers_.erase(validator);
+    if (is_backfilling) backfilling_peers_.insert(validator);
+  }
+
   void handle_link_change(LinkChanged change, bool has_history) {
+    backfilling_peers_.erase(change.peer);
     unchecked_end_times_.erase(change.peer);
     if (change.is_up && has_history) unchecked_end_times_[change.peer] = std::nullopt;
   }
@@ -40,20 +48,23 @@ class HistoryHolders {
     std::erase_if(gap_end_times_, [&](const auto& entry) { return deadline.poll_timer(entry.second); });
     std::erase_if(unchecked_end_times_,
                   [&](const auto& entry) { return entry.second && deadline.poll_timer(*entry.second); });
-    if (gap_end_times_.empty() && unchecked_end_times_.empty()) return links.get_connected_peers().size();
+    if (gap_end_times_.empty() && unchecked_end_times_.empty() && backfilling_peers_.empty())
+      return links.get_connected_peers().size();
     return static_cast<std::size_t>(
         std::ranges::count_if(links.get_connected_peers(), [&](PeerIndex peer) { return is_holder(links, peer); }));
   }
 
   // As of the last call of count_peers.
   [[nodiscard]] bool is_holder(const LinkTable& links, PeerIndex peer) const {
-    return links.is_up(peer) && !gap_end_times_.contains(peer) && !unchecked_end_times_.contains(peer);
+    return links.is_up(peer) && !gap_end_times_.contains(peer) && !unchecked_end_times_.contains(peer) &&
+           !backfilling_peers_.contains(peer);
   }
 
  private:
   std::map<PeerIndex, MonotonicTime> gap_end_times_;
   // The peers on new links. The time is absent until the peer has opened its storage.
   std::map<PeerIndex, std::optional<MonotonicTime>> unchecked_end_times_;
+  std::set<PeerIndex> backfilling_peers_;
 };
 
 }  // namespace furrow::sync

@@ -65,7 +65,7 @@ class Sync final : public Component<SyncInput> {
 
   void handle_input(FromPeer<SyncPeerMessage> input) {
     const PeerIndex peer = input.peer;
-    archives_.observe_message(peer, input.message, now_);
+    if (auto report = decode_history_report(input.message)) return archives_.handle_report(peer, *std::move(report));
     observe_shared_gap(peer, input.message);
     observe_startup(peer, input.message);
     const auto handle = [&]<typename Message>(Message& message) {
@@ -149,7 +149,7 @@ class Sync final : public Component<SyncInput> {
   void handle_input(LinkChanged change) {
     links_.apply_change(change);
     epochs_.handle_link_change(change);
-    archives_.handle_link_change(change);
+    archives_.handle_link_change(change, now_);
     if (context_.chain.is_validator(change.peer))
       server_.get_history_holders().handle_link_change(change, may_have_history_);
     if (!change.is_up) {
@@ -174,7 +174,7 @@ class Sync final : public Component<SyncInput> {
     if (const SharedEpochs& trusted = options_.trusted_epochs; trusted && trusted->get_latest_number() > 0)
       lag_.add_target(*trusted->get_proof(trusted->get_latest_number() - 1).certificate.data.committed_header, now_);
     for (HistorySources* sources : backfill_.list_sources()) sources->set_retention(opened.retention);
-    archives_.set_retention(opened.retention, links_);
+    archives_.set_retention(opened.retention);
     lag_.add_startup_report(context_.self);
     server_.open_storage(opened.certificate);
     catch_up_.open_storage(std::move(opened), now_);
@@ -196,7 +196,10 @@ class Sync final : public Component<SyncInput> {
   }
 
   void handle_input(const CommitCertified& input) { lag_.add_target(*input.certificate->data.committed_header, now_); }
-  void handle_input(EpochStarted started) { epochs_.adopt_epochs(std::move(started.epochs)); }
+  void handle_input(EpochStarted started) {
+    archives_.set_epoch(started.epochs->get_latest_number());
+    epochs_.adopt_epochs(std::move(started.epochs));
+  }
   void handle_input(CommitSubmitted input) { lag_.note_submitted_height(input.height); }
   void handle_input(SnapshotPinned pinned) { server_.get_snapshot_server().add_pin(std::move(pinned), now_); }
   void handle_input(SnapshotChunkRead read) { server_.handle_chunk(std::move(read), now_); }
@@ -205,9 +208,15 @@ class Sync final : public Component<SyncInput> {
   void handle_input(StoredBlocksRead read) { catch_up_.handle_stored_blocks(std::move(read)); }
   void handle_input(StoredSnapshotChunkRead read) { catch_up_.handle_stored_chunk(std::move(read)); }
   void handle_input(HistoryServed served) { server_.handle_served(std::move(served), now_); }
-  void handle_input(const MissingHistoryFound& found) { backfill_.handle_missing_history(found, now_); }
+  void handle_input(const MissingHistoryFound& found) {
+    archives_.set_disk_short(found.is_disk_short);
+    backfill_.handle_missing_history(found, now_);
+  }
   void handle_input(const DownloadCertifiedResults& input) { results_download_.start_download(input.header); }
-  void handle_input(BackfillStored /*input*/) { backfill_.handle_stored_commit(); }
+  void handle_input(BackfillStored /*input*/) {
+    archives_.record_download(now_);
+    backfill_.handle_stored_commit();
+  }
 
   [[nodiscard]] SyncStatus compute_status() const {
     SyncStatus status{.is_syncing = lag_.is_syncing() || is_commit_withheld_,
@@ -230,9 +239,8 @@ class Sync final : public Component<SyncInput> {
     HistoryHolders& holders = server_.get_history_holders();
     const std::size_t holder_count = 1 + holders.count_peers(links_, deadline);
     status.is_history_scarce = status.is_backfilling || holder_count < context_.chain.get_quorum_size();
-    ArchiveHolders::Archives archives = archives_.list_archives(holders, links_, status.is_backfilling, deadline);
-    status.archive_validators = std::move(archives.validators);
-    status.unchecked_archives = std::move(archives.unchecked);
+    archives_.advance(status, deadline);
+    status.archive_views = archives_.get_views();
     for (PeerIndex index = 0; status.is_history_scarce && context_.chain.is_validator(index); ++index) {
       if (index == context_.self ? !lacks_history(status) : holders.is_holder(links_, index))
         status.scarce_history_holders.push_back(index);
@@ -248,8 +256,7 @@ class Sync final : public Component<SyncInput> {
   void report_status(NextDeadline& deadline) {
     const auto get_flags = [](const SyncStatus& status) {
       return std::tie(status.is_syncing, status.is_saving_state, status.is_backfilling, status.is_history_scarce,
-                      status.replaceable_validators, status.archive_validators, status.unchecked_archives,
-                      status.scarce_history_holders);
+                      status.replaceable_validators, status.archive_views, status.scarce_history_holders);
     };
     SyncStatus status = compute_status();
     check_history_holders(status, deadline);
@@ -270,8 +277,7 @@ class Sync final : public Component<SyncInput> {
   void send_status(SyncStatus status) {
     if (status.is_history_scarce != status_.is_history_scarce ||
         status.replaceable_validators != status_.replaceable_validators ||
-        status.archive_validators != status_.archive_validators ||
-        status.unchecked_archives != status_.unchecked_archives ||
+        status.archive_views != status_.archive_views ||
         status.scarce_history_holders != status_.scarce_history_holders)
       context_.outbox.send<ConsensusInput>(status);
     status_ = std::move(status);
@@ -299,7 +305,7 @@ class Sync final : public Component<SyncInput> {
   RequestPool results_pool_{context_, make_first_request_id(context_, "results requests")};
   ResultsDownload results_download_{{context_, options_, links_, certificates_, results_pool_}};
   SyncServer server_{context_, options_};
-  ArchiveHolders archives_{context_};
+  ArchiveHolders archives_{context_, links_, server_.get_history_holders()};
 
   MonotonicTime now_;
   // Absent until storage has opened and stored execution's initial state.

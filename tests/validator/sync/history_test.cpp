@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "sync/archive_holders.h"
 #include "sync/backfill.h"
 #include "sync/catch_up.h"
 #include "sync_fixture.h"
@@ -368,57 +369,85 @@ TEST_F(HistoryTest, NodeThatLacksHistoryCountsNoPeerWithTheSameGapAsAHolder) {
   EXPECT_EQ(list_holders(), (std::vector<PeerIndex>{1, 3}));
 }
 
-TEST_F(HistoryTest, NoChangeReplacesTheLastCompleteArchive) {
-  const auto can_replace_keys = [this](const std::vector<PeerIndex>& validators) {
+class ArchiveReportTest : public HistoryTest {
+ protected:
+  ArchiveReportTest() {
+    options.storage.retention_age_s = 3'600;
+    chain.append_commits(5, {});
+    for (const PeerIndex peer : {1, 2, 3}) {
+      behaviors[peer] = [](SyncPeerMessage& message) {
+        return decode_history_report(message) ? std::nullopt : std::optional<Duration>{0s};
+      };
+    }
+    connect_and_catch_up();
+    wait_until_complete();
+    send_report(1, {.has_limit = true, .is_backfilling = false});
+    for (const PeerIndex peer : {2, 3}) send_report(peer, {.is_backfilling = false, .is_complete_archive = true});
+  }
+
+  void send_report(PeerIndex peer, const HistoryReport& report) {
+    client->process_message<SyncInput>(FromPeer<SyncPeerMessage>{peer, encode_history_report(report)});
+    run_for(2 * ArchiveHolders::kUpdateInterval);
+  }
+  void reconnect_peer(PeerIndex peer) {
+    for (const bool is_up : {false, true}) client->send<SyncInput>(LinkChanged{peer, is_up});
+    run_for(2 * ArchiveHolders::kUpdateInterval);
+  }
+  [[nodiscard]] bool can_replace_keys(const std::vector<PeerIndex>& validators) const {
     return get_last_message<ConsensusInput, SyncStatus>().can_replace_keys(validators);
-  };
-  const auto ask_for_history = [this](PeerIndex peer, const std::vector<HeightRange>& gaps) {
-    client->process_message<SyncInput>(FromPeer<SyncPeerMessage>{peer, SyncRequest{1, HistoryRequest{gaps}}});
-    std::erase_if(client->peer_messages, [](auto& sent) { return std::holds_alternative<SyncResponse>(sent.second); });
-    run_for(100ms);
-  };
-  options.storage.retention_age_s = 3'600;
-  chain.append_commits(5, {});
-  connect_and_catch_up();
-  wait_until_complete();
-  ask_for_history(1, {});
+  }
+};
+
+TEST_F(ArchiveReportTest, NoChangeReplacesTheLastCompleteArchive) {
   EXPECT_TRUE(can_replace_keys({1, 3}));
   EXPECT_FALSE(can_replace_keys({2, 3}));
 
-  ask_for_history(2, {{.after = Height{1'000}, .last = Height{1'001}}});
+  send_report(2, {.is_backfilling = true});
   EXPECT_TRUE(can_replace_keys({2}));
   EXPECT_FALSE(can_replace_keys({3}));
+  send_report(2, {.is_backfilling = false, .is_complete_archive = true});
+  EXPECT_TRUE(can_replace_keys({3}));
+}
+
+TEST_F(ArchiveReportTest, NoChangeReplacesARestartedArchiveThatMayBeTheLastCompleteOne) {
+  reconnect_peer(3);
+  EXPECT_TRUE(can_replace_keys({3})) << "archive 2 is complete";
+  reconnect_peer(2);
+  EXPECT_FALSE(can_replace_keys({2}));
+  EXPECT_FALSE(can_replace_keys({3}));
+  send_report(2, {.is_backfilling = false, .is_complete_archive = true});
+  EXPECT_FALSE(can_replace_keys({3})) << "archive 2 may not know yet that it is behind";
   wait_until([&] { return can_replace_keys({3}); });
 }
 
-TEST_F(HistoryTest, NoChangeReplacesARestartedArchiveThatMayBeTheLastCompleteOne) {
-  const auto get_sync_status = [this] { return get_last_message<ConsensusInput, SyncStatus>(); };
-  const auto request_history = [this](PeerIndex peer, const std::vector<HeightRange>& gaps) {
-    client->process_message<SyncInput>(FromPeer<SyncPeerMessage>{peer, SyncRequest{1, HistoryRequest{gaps}}});
-    std::erase_if(client->peer_messages, [](auto& sent) { return std::holds_alternative<SyncResponse>(sent.second); });
-    run_for(100ms);
-  };
-  const auto reconnect_peer = [this](PeerIndex peer) {
-    for (const bool is_up : {false, true}) client->send<SyncInput>(LinkChanged{peer, is_up});
-    run_for(100ms);
-  };
-  const std::vector<HeightRange> gaps{{.after = Height{1'000}, .last = Height{1'001}}};
-  options.storage.retention_age_s = 3'600;
-  chain.append_commits(5, {});
+TEST_F(ArchiveReportTest, PeerWithoutAReportMayBeAnArchiveButIsNoSuccessor) {
+  for (const PeerIndex peer : {1, 2}) reconnect_peer(peer);
+  run_for(10s);
+  EXPECT_FALSE(can_replace_keys({3}));
+  send_report(3, {.has_limit = true, .is_backfilling = false});
+  EXPECT_FALSE(can_replace_keys({1}));
+}
+
+TEST_F(ArchiveReportTest, PeerThatReportsABackfillIsNoHolderWithoutAnyRequest) {
+  for (const PeerIndex peer : {1, 2}) send_report(peer, {.is_backfilling = true});
+  run_for(10s);
+  EXPECT_TRUE((get_last_message<ConsensusInput, SyncStatus>().is_history_scarce));
+}
+
+TEST_F(HistoryTest, NodeThatRestoresItsSnapshotForLongReportsABackfill) {
+  options.storage.snapshot_interval_blocks = 2;
+  chain.append_commits(20, {});
   connect_and_catch_up();
-  wait_until_complete();
-  request_history(1, {});
-
-  reconnect_peer(3);
-  EXPECT_TRUE(get_sync_status().can_replace_keys({3})) << "archive 2 is complete";
-  request_history(2, gaps);
-  EXPECT_FALSE(get_sync_status().can_replace_keys({3}));
-  EXPECT_TRUE(get_sync_status().can_replace_keys({2}));
-
-  reconnect_peer(2);
-  EXPECT_FALSE(get_sync_status().can_replace_keys({2}));
-  EXPECT_FALSE(get_sync_status().can_replace_keys({3}));
-  wait_until([&] { return get_sync_status().can_replace_keys({3}); });
+  run_for(1s);
+  restart_client();
+  client->pause_component<HistoryReaderInput>();
+  client->send<SyncInput>(LinkChanged{1, true});
+  for (const MonotonicTime end_time = now + HistoryHolders::kGapLifetime - 1s; now < end_time;)
+    client->run_until(now += 100ms);
+  EXPECT_TRUE(std::ranges::any_of(client->peer_messages, [](const auto& sent) {
+    const std::optional<HistoryReport> report = decode_history_report(sent.second);
+    return report && report->is_backfilling && !report->view;
+  }));
 }
 
 TEST_F(HistoryTest, AnnouncedCertificateIsPassedToConsensus) {

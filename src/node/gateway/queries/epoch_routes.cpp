@@ -73,8 +73,9 @@ void submit_change(Environment& environment, NoParameters /*parameters*/, const 
     const std::vector<PeerIndex> replaced_indexes = list_replaced_indexes(verified->change);
     if (environment.sync.includes_all_archives(replaced_indexes)) {
       return respond(make_error_response(ErrorCode::syncing,
-                                         "the change replaces the last validator without a retention limit; "
-                                         "remove the limits of another and wait for its download, or set one there"));
+                                         "the change may replace the last validator without a retention limit; "
+                                         "remove the limits of another and wait for its download, or set one there; "
+                                         "a disconnected validator can be replaced after 10 minutes"));
     }
     if (!environment.sync.can_replace_keys(replaced_indexes)) {
       return respond(make_error_response(ErrorCode::syncing,
