@@ -133,6 +133,22 @@ def test_refused_requote_still_cancels_the_previous_quote(shared_localnet, clien
     assert list(map(type, refusal.value.cancel_result.events)) == [furrow.OrderCancelled]
 
 
+@pytest.mark.parametrize("action", [replace(BID, client_order_id=2), WITHDRAWAL], ids=["order", "withdrawal"])
+def test_cancel_does_not_expire_with_an_action_that_full_disks_refuse(shared_localnet, client, key, action):
+    async def run_scenario(other):
+        request = other.sign_actions(action, furrow.CancelOrder(1))
+        assert request.encoded  # Its expiry is now the deadline of its cancel.
+        return (await submit_requests(other, request))[0]
+
+    shared_localnet.wait_until_ready(client.execute_actions(BID).raise_for_rejection().height)
+    proxies = [ScriptedProxy(client, [action], "disk_full") for _ in range(4)]
+    error = run_with_proxies(
+        shared_localnet, key, proxies, run_scenario, retry_refused_orders=True, order_lifetime_s=20
+    )
+    assert error.code == "disk_full"
+    assert list(map(type, error.cancel_result.events)) == [furrow.OrderCancelled]
+
+
 def test_refused_order_releases_its_capacity_before_its_expiry(shared_localnet, client, key):
     async def run_scenario(other):
         order = await other.submit_request(other.sign_actions(BID))

@@ -185,12 +185,18 @@ class AnswerHandler:
         self._handle_declined(version, endpoint, refusal.retry_after_s)
 
     def _count_refusal(self, submission: Submission, refusal: Refused, now: float) -> None:
-        """Abandons `submission` once retries cannot help it, or would let an order execute late."""
+        """Abandons `submission` once retries cannot help it, or would let an order execute late or withhold a cancel."""
         transport, is_permanent = self._transport, refusal.code in PERMANENT_REFUSALS
         grace_s = max(MIN_ACCOUNT_GRACE_S, COMMIT_INTERVAL_COUNT * self._block_interval_s)
         if refusal.code == "unknown_account" and now < submission.start_time + grace_s:
             return
-        if not is_permanent and (transport.settings.retry_refused_orders or not submission.payload.has_order):
+        payload = submission.payload
+        # A nearly full disk lasts, and admits the cancels alone.
+        withholds_cancels = (
+            refusal.code == "disk_full" and bool(submission.cancel_scopes) and not payload.is_cancel_only
+        )
+        is_retried = transport.settings.retry_refused_orders or not payload.has_order
+        if is_retried and not (is_permanent or withholds_cancels):
             return
         submission.refusing_endpoints |= {refusal.endpoint}
         if (count := len(submission.refusing_endpoints)) >= transport.agreement_count:
@@ -200,7 +206,7 @@ class AnswerHandler:
         else:
             reason = "no endpoint accepted it"
         submission.failure_reason = reason
-        if not submission.payload.is_cancel_only:
+        if not payload.is_cancel_only:
             submission.abandon_actions(reason)
         if is_permanent and count >= transport.confirmation_count:
             submission.stop_renewing_cancels()

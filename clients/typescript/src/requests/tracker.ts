@@ -46,7 +46,10 @@ export class OutcomeTracker {
       if (PERMANENT_REFUSALS.includes(frame.code)) submission.permanentlyRefusingUrls.add(url);
       const isPermanent = submission.permanentlyRefusingUrls.size >= confirmationCount;
       if (isPermanent) submission.cancelDeadlineMs = Math.max(...submission.versions.map(({ expiryMs }) => expiryMs));
-      if (isPermanent || (submission.payload.hasOrder && refusalCount >= Math.min(confirmationCount, urls.length))) {
+      const { cancels, hasOrder, isCancelOnly } = submission.payload;
+      // A nearly full disk lasts, and admits the cancels alone.
+      const withholdsCancels = frame.code === "disk_full" && cancels.length > 0 && !isCancelOnly;
+      if (isPermanent || ((hasOrder || withholdsCancels) && refusalCount >= Math.min(confirmationCount, urls.length))) {
         submission.abandonReason ??= `${refusalCount} endpoints refused it`;
       }
     }

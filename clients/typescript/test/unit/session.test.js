@@ -125,6 +125,19 @@ test("only permanent refusals of f + 1 endpoints end the retries of a cancel", (
   }
 });
 
+test("a cancel waits for no retry of an action that nearly full disks refuse", () => {
+  const actions = [CANCEL, { type: "fund_insurance", amount: 1n }];
+  for (const [code, expected] of [
+    ["overloaded", actions],
+    ["disk_full", [CANCEL]],
+  ]) {
+    const { session, versions } = startSession(actions);
+    const tracker = new OutcomeTracker({ confirmationCount: 2, urls: ["first", "second"] }, session);
+    for (const url of ["first", "second"]) tracker.applyRefusal(url, { requestIds: [versions[0].id], code });
+    assert.deepEqual(session.renewVersions(makeClock(1))[0].actions, expected);
+  }
+});
+
 test("an unknown outcome lists the versions of a cancel that are signed after it", () => {
   const { session, versions, outcomes } = startSession([CANCEL]);
   versions[0].submission.reportUnknown("timeout");
