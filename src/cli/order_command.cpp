@@ -175,6 +175,18 @@ void transfer_to_parent(load::Cluster& cluster, const OrderArguments& arguments,
   }
 }
 
+// A failed transfer is no error if a concurrent command has returned the margin.
+void return_all_margin(load::Cluster& cluster, const OrderArguments& arguments, exchange::Amount amount) {
+  try {
+    transfer_to_parent(cluster, arguments, amount);
+  } catch (const CLI::RuntimeError& error) {
+    if (error.get_exit_code() != static_cast<int>(ExitCode::request_rejected)) throw;
+    const auto account = query_account(cluster, arguments);
+    if (account && account->withdrawable_amount > 0) throw;
+    print_diagnostic("the margin has already returned");
+  }
+}
+
 // An order for a subaccount that already had a position.
 struct AddedMargin {
   exchange::PlaceOrder order;
@@ -186,7 +198,7 @@ void return_isolated_margin(load::Cluster& cluster, const OrderArguments& argume
                             const std::optional<AddedMargin>& addition, exchange::Quantity filled_quantity) {
   const auto account = query_account(cluster, arguments);
   if (!account) return;
-  if (account->positions.empty()) return transfer_to_parent(cluster, arguments, account->withdrawable_amount);
+  if (account->positions.empty()) return return_all_margin(cluster, arguments, account->withdrawable_amount);
   if (!addition) return;
   const auto position = std::ranges::find(account->positions, addition->order.market, &exchange::PositionInfo::market);
   const exchange::SignedQuantity size = position == account->positions.end() ? 0 : position->size;

@@ -11,6 +11,7 @@ from aiohttp import web
 
 import furrow
 from account_readers import CLIENT_NAMES, ByteProxy, build_typescript_library
+from furrow import frames
 from localnet import TIMEOUT_S, make_command, wait_until
 from python_client_support import decode_request, list_endpoints, run_with_proxies
 
@@ -167,6 +168,50 @@ def test_failed_transfer_after_a_fill_reports_that_the_order_executed(trader, st
     trader.endpoints, trader.query_timeout_s = list_endpoints(trader.localnet), 30
     assert trader.run_calls(None) == ""
     assert trader.fetch_subaccount() == (0, 0)
+
+
+class OrderRefusingProxy(ByteProxy):
+    def __init__(self, chain_id):
+        super().__init__(lambda request: asyncio.sleep(0))
+        self.chain_id = chain_id
+
+    async def forward_client_frame(self, frame, upstream, socket):
+        for encoded in list(getattr(frame, "requests", ())):
+            request = decode_request(self.chain_id, encoded)
+            if furrow.PlaceOrder in map(type, request.actions):
+                frame.requests.remove(encoded)
+                await self.forward_server_frame(frames.RefusedFrame([request.request_id], "overloaded", 0, ""), socket)
+        await super().forward_client_frame(frame, upstream, socket)
+
+
+def test_refused_order_adds_no_margin(trader, start_proxy, client):
+    assert trader.run_calls(("buy", "1", "200")) == ""
+    trader.endpoints = [start_proxy(OrderRefusingProxy(client.chain_id), index) for index in range(4)]
+    assert trader.run_calls(("buy", "1", "500")) != ""
+    assert trader.fetch_subaccount() == (LOTS, pytest.approx(200, abs=2))
+
+
+class TransferRacingProxy(ByteProxy):
+    """Calls `return_margin` before it forwards the first transfer."""
+
+    def __init__(self, return_margin):
+        super().__init__(lambda request: asyncio.sleep(0))
+        self.return_margin, self.task = return_margin, None
+
+    async def forward_client_frame(self, frame, upstream, socket):
+        for request in getattr(frame, "requests", []):
+            if furrow.TransferToExistingAccount in map(type, decode_request(bytes(32), request).actions):
+                self.task = self.task or asyncio.create_task(asyncio.to_thread(self.return_margin))
+                await asyncio.shield(self.task)
+        await super().forward_client_frame(frame, upstream, socket)
+
+
+def test_close_succeeds_if_another_close_returns_the_margin_first(trader, start_proxy, client):
+    assert trader.run_calls(("buy", "1", "500")) == ""
+    proxy = TransferRacingProxy(lambda: client.close_isolated_position(0, key=trader.key))
+    trader.endpoints = [start_proxy(proxy)]
+    assert trader.run_calls(None) == ""
+    assert proxy.task.done() and trader.fetch_subaccount() == (0, 0)
 
 
 class TransferHoldingProxy(ByteProxy):

@@ -6,7 +6,7 @@
 import type { Action, PlaceOrder } from "./encoding/records.js";
 import { describeError, FurrowError, InvalidInputError } from "./errors.js";
 import { getMagnitude } from "./integers.js";
-import { checkResult, type MarketOrderResult } from "./market-orders.js";
+import { ActionRejectedError, checkResult, type MarketOrderResult } from "./market-orders.js";
 import { OutcomeUnknownError, type Result } from "./requests/outcomes.js";
 import type { Account } from "./state/results.js";
 import { FIRST_ISOLATED_SUBACCOUNT } from "./subaccounts.js";
@@ -106,11 +106,21 @@ export class IsolatedSubaccount {
     const { equity, positions, withdrawableAmount } = account;
     const size = positions.find((position) => position.market === this.market)?.size ?? 0n;
     if (positions.length === 0) {
-      await this.transferToParent(withdrawableAmount, withdrawableAmount);
+      await this.returnAllMargin(withdrawableAmount);
     } else if (size * filledSize <= 0n) {
       await this.transferToParent(margin, withdrawableAmount); // The order added nothing to the position.
     } else if (getMagnitude(size) <= getMagnitude(filledSize)) {
       await this.transferToParent(equity - margin, withdrawableAmount); // The earlier position has ended.
+    }
+  }
+
+  /** A rejection is no failure if a concurrent call has returned the margin. */
+  private async returnAllMargin(amount: bigint): Promise<void> {
+    try {
+      await this.transferToParent(amount, amount);
+    } catch (error) {
+      if (!(error instanceof ActionRejectedError) || (await this.subaccount.fetchAccount())?.withdrawableAmount)
+        throw error;
     }
   }
 

@@ -9,11 +9,11 @@ from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from furrow.actions import Action, PlaceOrder, Transfer
-from furrow.errors import FurrowError, InvalidInputError
+from furrow.errors import ActionRejectedError, FurrowError, InvalidInputError
 from furrow.keys import Key
 from furrow.market_orders import MarketOrderResult, summarize_market_order
 from furrow.query_results import Account
-from furrow.request_errors import OutcomeUnknownError
+from furrow.request_errors import OutcomeUnknownError, RequestRefusedError
 from furrow.results import Result
 from furrow.subaccounts import FIRST_ISOLATED_SUBACCOUNT, derive_subaccount_key
 from furrow.units import Number
@@ -120,7 +120,8 @@ class IsolatedSubaccount:
         try:
             return summarize_market_order(order, await self._client.execute_actions(action, key=self._key))
         except FurrowError as error:
-            await self._return_margin_after_failure(error, 0 if isinstance(error, OutcomeUnknownError) else margin)
+            may_have_executed = isinstance(error, OutcomeUnknownError) and not isinstance(error, RequestRefusedError)
+            await self._return_margin_after_failure(error, 0 if may_have_executed else margin)
             raise
 
     async def _refund_transfer(self, transfer: Awaitable[Result], margin: int) -> None:
@@ -163,11 +164,19 @@ class IsolatedSubaccount:
             return
         size = self._get_size(account)
         if not account.positions:
-            await self._transfer_to_parent(account.withdrawable_amount)
+            await self._return_all_margin(account.withdrawable_amount)
         elif size * filled_size <= 0:  # The order added nothing to the position.
             await self._transfer_to_parent(min(margin, account.withdrawable_amount))
         elif abs(size) <= abs(filled_size):  # The earlier position has ended.
             await self._transfer_to_parent(min(account.equity - margin, account.withdrawable_amount))
+
+    async def _return_all_margin(self, amount: int) -> None:
+        """A rejection is no failure if a concurrent call has returned the margin."""
+        try:
+            await self._transfer_to_parent(amount)
+        except ActionRejectedError:
+            if (account := await self._fetch_account(self._account_key)) and account.withdrawable_amount > 0:
+                raise
 
     async def _transfer_to_parent(self, amount: int) -> None:
         if amount > 0:
