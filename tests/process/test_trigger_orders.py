@@ -102,9 +102,22 @@ def test_cancelled_stop_loss_has_only_its_own_fills(localnet):
         client.execute_actions(stop_loss).raise_for_rejection()
         publish_price(localnet, client, market, "989")
         wait_until(lambda: client.fetch_account().positions[0].size == 15_000, "the stop-loss fills in part")
+        assert client.fetch_order_status(7).filled_quantity is None
         client.execute_actions(cancel).raise_for_rejection()
         status = client.fetch_order_status(7)
         assert (status.status, status.filled_quantity, status.cancelled_quantity) == ("cancelled", 5_000, 5_000)
+
+        # The id is reused for a stop-loss that fills in two firings.
+        client.execute_actions(market.make_order("buy", "980", "0.5"), key=maker_key).raise_for_rejection()
+        client.execute_actions(market.make_trigger_order("stop_loss", "sell", "985", client_order_id=7))
+        publish_price(localnet, client, market, "984")
+        wait_until(lambda: client.fetch_account().positions[0].size == 10_000, "the stop-loss fills in part")
+        client.execute_actions(market.make_order("buy", "977", "1"), key=maker_key).raise_for_rejection()
+        publish_price(localnet, client, market, "983")
+        wait_until(lambda: not client.fetch_account().positions, "the position is closed")
+        status = client.fetch_order_status(7)
+        assert (status.status, status.filled_quantity, status.average_fill_price) == ("filled", 15_000, 97_800)
+        assert client.fetch_order_status_by_id(status.order_id).filled_quantity == 10_000
 
 
 def test_fired_limit_order_rests_under_its_id_and_one_without_margin_is_rejected(shared_localnet, client):

@@ -23,15 +23,17 @@ void for_each_key(const exchange::Event& event, const auto& add_key) {
     add_key(make_withdrawal_key());
   } else if (const auto* fired = std::get_if<exchange::TriggerOrderFired>(&event)) {
     add_key(make_trigger_key(fired->account.id));
+    add_key(make_client_order_key(fired->account.id, fired->order.client_order_id));
   } else if (const auto* cancelled = std::get_if<exchange::TriggerOrderCancelled>(&event)) {
     add_key(make_trigger_key(cancelled->account.id));
+    add_key(make_client_order_key(cancelled->account.id, cancelled->order.client_order_id));
+  } else if (const auto* armed = std::get_if<exchange::TriggerOrderPlaced>(&event)) {
+    add_key(make_client_order_key(armed->account.id, armed->order.client_order_id));
   }
   if (const std::optional<OrderIds> closed = find_closed_order(event)) {
     add_key(make_order_key(closed->order_id));
     add_key(make_client_order_key(closed->account, closed->client_order_id));
   }
-  if (const std::optional<EndedTrigger> ended = find_ended_trigger(event))
-    add_key(make_client_order_key(ended->account, ended->order.client_order_id));
   if (const std::optional<Key> key = find_market_key(event)) add_key(*key);
   if (const auto* fill = std::get_if<exchange::Fill>(&event)) {
     for (const exchange::FillParty* party : {&fill->maker, &fill->taker}) {
@@ -62,14 +64,6 @@ std::optional<OrderIds> find_closed_order(const exchange::Event& event) {
           },
           [](const auto& /*other*/) { return std::optional<OrderIds>{}; }},
       event);
-}
-
-std::optional<EndedTrigger> find_ended_trigger(const exchange::Event& event) {
-  if (const auto* cancelled = std::get_if<exchange::TriggerOrderCancelled>(&event))
-    return EndedTrigger{cancelled->account.id, cancelled->order, cancelled->reason};
-  const auto* fired = std::get_if<exchange::TriggerOrderFired>(&event);
-  if (fired == nullptr || !fired->rejection) return std::nullopt;
-  return EndedTrigger{fired->account.id, fired->order, std::nullopt};
 }
 
 Key make_request_key(const RequestId& request_id) {

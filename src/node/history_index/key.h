@@ -37,7 +37,7 @@ struct Key {
 [[nodiscard]] Key make_order_key(exchange::OrderId order_id);
 // The order was replaced, and kept its id.
 [[nodiscard]] Key make_amendment_key(exchange::OrderId order_id);
-// An order with this id was closed or had a fill, or a trigger order with it ended without becoming an order.
+// An order with this id was closed or had a fill, or a trigger order with it was placed, fired or cancelled.
 [[nodiscard]] Key make_client_order_key(exchange::AccountId account, exchange::ClientOrderId client_order_id);
 // An event names the account.
 [[nodiscard]] Key make_account_key(exchange::AccountId account);
@@ -66,15 +66,6 @@ struct OrderIds {
 
 // The order that `event` leaves filled or cancelled, if there is one.
 [[nodiscard]] std::optional<OrderIds> find_closed_order(const exchange::Event& event);
-
-struct EndedTrigger {
-  exchange::AccountId account;
-  exchange::TriggerOrderInfo order;
-  std::optional<exchange::CancelReason> cancel_reason;  // Absent if it fired, and its order was rejected.
-};
-
-// The trigger order that `event` ends without an order, if there is one.
-[[nodiscard]] std::optional<EndedTrigger> find_ended_trigger(const exchange::Event& event);
 
 struct IndexedBlock {
   std::vector<Key> keys;              // A key can occur more than once.

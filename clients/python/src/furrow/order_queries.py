@@ -142,6 +142,7 @@ class OrderLookup:
             return None
         for order in account.trigger_orders:
             if order.client_order_id == self._query.client_order_id:
+                fill_total = None if order.is_reduce_only else 0  # The state does not show an earlier firing.
                 status = OrderStatus(
                     height=state.height,
                     status="waiting",
@@ -151,14 +152,14 @@ class OrderLookup:
                     market=order.market,
                     side=order.side,
                     price=order.trigger_price,
-                    filled_quantity=0,
+                    filled_quantity=fill_total,
                     resting_quantity=0,
                     cancelled_quantity=0,
                     cancel_reason=None,
                     next_order_id=None,
                     closed_height=None,
                     closed_time_ms=None,
-                    filled_notional=0,
+                    filled_notional=fill_total,
                     average_fill_price=None,
                 )
                 status.is_verified, status.is_confirmed = state.is_verified, True

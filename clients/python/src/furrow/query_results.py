@@ -97,6 +97,7 @@ class OrderStatus(StateRecord):
     """An open or closed order. The totals of its fills are None if the validator has pruned its placement.
 
     A trigger order that has not become an order is `waiting` or `cancelled`, with the order_id 0 and its trigger price.
+    The totals of a waiting reduce-only one are None, because it can have fired before.
     """
 
     height: U64

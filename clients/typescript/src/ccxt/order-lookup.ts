@@ -212,7 +212,10 @@ export async function fetchLatestOrder(context: Context, clientOrderId: bigint):
   await loadOrderTimes(context, account, [orderId], Number(closedTimeMs ?? Infinity)).catch(ignoreUnavailableHistory);
   const trigger = record?.orderId === orderId ? record.order : cache.orderTriggers.get(orderId);
   if (trigger) await loadEarlierFirings(context, account, [trigger]);
-  const fields = { ...latestOrder, createdTimeMs: cache.orderTimesMs.get(orderId) };
+  // By its client order id, a closed order's totals can already include the earlier firings.
+  const hasEarlierFirings = trigger && listEarlierFirings(cache, trigger)?.length;
+  const lastFiring = hasEarlierFirings ? await client.fetchOrderStatusById(orderId) : null;
+  const fields = { ...(lastFiring ?? latestOrder), createdTimeMs: cache.orderTimesMs.get(orderId) };
   return [converter.convertOrder(addEarlierFills(cache, fields, trigger)), market];
 }
 

@@ -26,7 +26,7 @@ export class Connection {
 
   constructor(
     readonly url: string,
-    private readonly signal: AbortSignal,
+    protected readonly signal: AbortSignal,
     finalityIntervalMs = 0,
   ) {
     this.socket = platform.openSocket(`${url.replace(/^http/, "ws")}/v1/ws`, SUBPROTOCOL);

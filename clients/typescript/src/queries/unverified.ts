@@ -196,8 +196,9 @@ export function fetchTickers(endpoints: Endpoints, market: number | null): Promi
 /** A trigger order has no `orderId` until it fires. Its `price` is the trigger price. */
 export function describeWaitingOrder(
   account: { height: bigint; id: number },
-  { clientOrderId, market, side, triggerPrice }: TriggerOrderInfo,
+  { clientOrderId, market, side, triggerPrice, isReduceOnly }: TriggerOrderInfo,
 ): OrderStatus {
+  const fillTotal = isReduceOnly ? null : 0n; // The state does not show an earlier firing.
   return {
     height: account.height,
     status: "waiting",
@@ -207,10 +208,10 @@ export function describeWaitingOrder(
     market,
     side,
     price: triggerPrice,
-    filledQuantity: 0n,
+    filledQuantity: fillTotal,
     restingQuantity: 0n,
     cancelledQuantity: 0n,
-    filledNotional: 0n,
+    filledNotional: fillTotal,
     averageFillPrice: null,
     cancelReason: null,
     nextOrderId: null,

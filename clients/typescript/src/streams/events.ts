@@ -8,7 +8,7 @@ import { notifyListener } from "../listeners.js";
 import type { Endpoints } from "../network/endpoints.js";
 import { fetchState } from "../queries/state.js";
 import { ProvenState } from "../state/proven-state.js";
-import { AUDIT_INTERVAL_MS, followEndpoints, type StreamConnection } from "./reconnection.js";
+import { AUDIT_INTERVAL_MS, followEndpoints, isHistoryRefusal, type StreamConnection } from "./reconnection.js";
 import { advanceCursor, type Cursor, type EventSource } from "./sources.js";
 
 /** Further pending blocks are dropped. */
@@ -62,6 +62,10 @@ class EventReader<E> {
   private auditedHeight = 0n;
   /** A proof whose further parts are the next `state` frames. */
   private partialState: ProvenState | null = null;
+  /** The height of the latest state of this connection, if that shows that its events reveal any omission. */
+  private skippableHeight = 0n;
+  /** The refusal of the pruned heights that this connection has skipped since the last update. */
+  private skippedRefusal: Error | null = null;
 
   constructor(
     private readonly endpoints: Endpoints,
@@ -71,21 +75,38 @@ class EventReader<E> {
   ) {}
 
   async *readUpdates(connection: StreamConnection): EventStream<E> {
-    this.claimedHeight = this.awaitedState = this.partialState = null;
+    this.claimedHeight = this.awaitedState = this.partialState = this.skippedRefusal = null;
+    this.skippableHeight = 0n;
     connection.subscribeStream({ type: "state", query: this.source.query, intervalMs: AUDIT_INTERVAL_MS });
     try {
       for (;;) {
-        const update = await this.readUpdate(connection);
+        const update = await this.readUpdate(connection).catch((error: unknown) =>
+          this.skipPrunedHeights(connection, error),
+        );
         if (update) {
+          this.skippedRefusal = null;
           this.cursor = { ...update.cursor };
           this.pendingUpdates = this.pendingUpdates.filter(({ height }) => height > update.height);
           yield update;
         }
         this.checkAwaitedState(connection);
       }
+    } catch (error) {
+      // The skipped heights had an event.
+      throw error instanceof ProofError ? (this.skippedRefusal ?? error) : error;
     } finally {
       this.retractUpdates(() => true);
     }
+  }
+
+  /** Subscribes again after the pruned heights, or throws `error`. The next event shows whether they had any. */
+  private async skipPrunedHeights(connection: StreamConnection, error: unknown): Promise<null> {
+    if (!isHistoryRefusal(error) || this.skippedRefusal || this.skippableHeight <= this.cursor.height) throw error;
+    this.skippedRefusal = error;
+    const height = await connection.findRetainedHeight(this.cursor.height, this.skippableHeight);
+    this.claimedHeight = height - 1n;
+    connection.subscribeStream(this.source.stream, height, this.onPending !== undefined);
+    return null;
   }
 
   private async readUpdate(connection: StreamConnection): Promise<CommittedUpdate<E> | null> {
@@ -124,6 +145,7 @@ class EventReader<E> {
     if (isNew) this.awaitedState ??= state;
     const nextCursor = isNew ? advanceCursor(this.source, this.cursor, state) : null;
     const cursor = nextCursor ?? this.cursor;
+    if (this.source.isNumbered || cursor.height > state.globals.upgradeHeight) this.skippableHeight = height;
     if (this.claimedHeight === null && this.source.canSelectEvents(state)) {
       this.claimedHeight = cursor.height - 1n;
       connection.subscribeStream(this.source.stream, cursor.height, this.onPending !== undefined);

@@ -5,11 +5,17 @@ import { ProofError, UnavailableError } from "../errors.js";
 import { createChildController, waitForDelay } from "../network/abort.js";
 import { Connection } from "../network/connection.js";
 import { type Endpoints, RETRY_DELAY_MS } from "../network/endpoints.js";
-import { RefusalError } from "../network/http.js";
+import { fetchBytes, formatUrl, RefusalError } from "../network/http.js";
 import { fetchState } from "../queries/state.js";
 
 export const AUDIT_INTERVAL_MS = 1000;
 const MAX_TIMEOUT_FACTOR = 8;
+/** No block has this many pages, so the response is empty. */
+const UNUSED_PAGE_INDEX = 1 << 30;
+
+export function isHistoryRefusal(error: unknown): error is RefusalError {
+  return error instanceof RefusalError && error.code === "history_unavailable";
+}
 
 /** The connection of one stream. It times out unless the stream regularly proves that it is current. */
 export class StreamConnection extends Connection {
@@ -45,6 +51,29 @@ export class StreamConnection extends Connection {
     this.deadlineMs += durationMs;
   }
 
+  /** Returns the lowest height above `prunedHeight` whose results the node claims to have, or else `maxHeight`. */
+  async findRetainedHeight(prunedHeight: bigint, maxHeight: bigint): Promise<bigint> {
+    const controller = createChildController(this.signal);
+    const timer = setTimeout(() => controller.abort(), this.deadlineMs - performance.now());
+    let [low, high] = [prunedHeight, maxHeight];
+    try {
+      while (high - low > 1n) {
+        const middle = (low + high) / 2n;
+        const url = formatUrl(this.url, `/v1/blocks/${middle}/results`, { cursor: UNUSED_PAGE_INDEX });
+        const answer: unknown = await fetchBytes(url, controller.signal).catch((cause: unknown) => cause);
+        if (isHistoryRefusal(answer)) low = middle;
+        // A height that a view change has skipped is `not_found`.
+        else if (answer instanceof Uint8Array || (answer instanceof RefusalError && answer.code === "not_found"))
+          high = middle;
+        else throw answer;
+      }
+      return high;
+    } finally {
+      clearTimeout(timer);
+      controller.abort();
+    }
+  }
+
   async readStreamFrame(): Promise<ServerFrame> {
     const remainingMs = this.deadlineMs - performance.now();
     if (remainingMs <= 0) throw new UnavailableError(`the stream was not current for ${this.timeoutMs} ms`);
@@ -56,7 +85,7 @@ export class StreamConnection extends Connection {
 }
 
 function isPermanent(error: unknown): boolean {
-  return error instanceof ProofError || (error instanceof RefusalError && error.code === "history_unavailable");
+  return error instanceof ProofError || isHistoryRefusal(error);
 }
 
 /**

@@ -4,7 +4,8 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import ccxt from "ccxt";
 import { assertMembers, openExchange, openFundedExchange } from "./ccxt-support.js";
-import { readLocalnetFile } from "./support.js";
+import { Key } from "../../dist/index.js";
+import { openClient, openFundedClient, readEvents, readLocalnetFile } from "./support.js";
 
 const SYMBOL = "M0/USD:USD";
 
@@ -34,4 +35,14 @@ test("retained trades and orders are served, and a pruned range is refused with 
   await taker.cancelOrder(id, SYMBOL);
   assertMembers(await taker.fetchOrder(id, SYMBOL), { status: "canceled" });
   await assert.rejects(taker.editOrder(id, SYMBOL, "limit", "sell", 1, 950), ccxt.OrderNotFound);
+});
+
+test("a stream passes over pruned heights only if they had none of its events", async (context) => {
+  const client = await openFundedClient(context);
+  await client.executeActions({ type: "withdraw", amount: 5n });
+  assert.equal((await readEvents(await client.openWithdrawalStream(), 1)).events[0].amount, 5n);
+  const cursor = { height: 1n, lastSequence: 0n };
+  assert.equal((await readEvents(await client.openAccountStream({ cursor }), 1)).events[0].type, "deposited");
+  const pruned = openClient(context, { key: await Key.parseFile(readLocalnetFile("pruned.key")) });
+  await assert.rejects(readEvents(await pruned.openAccountStream({ cursor }), 1), /history_unavailable/);
 });

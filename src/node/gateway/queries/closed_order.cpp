@@ -48,8 +48,22 @@ std::optional<OrderTrace> trace_quantities(ResultsReader& reader, BlockSearch& s
   }
 }
 
-ClosedOrder describe_ended_trigger(const history_index::EndedTrigger& trigger, const ProvenResults& block,
-                                   std::uint32_t page_index) {
+struct EndedTrigger {
+  exchange::AccountId account;
+  exchange::TriggerOrderInfo order;
+  std::optional<exchange::CancelReason> cancel_reason;  // Absent if it fired, and its order was rejected.
+};
+
+// The trigger order that `event` ends without an order, if there is one.
+std::optional<EndedTrigger> find_ended_trigger(const exchange::Event& event) {
+  if (const auto* cancelled = std::get_if<exchange::TriggerOrderCancelled>(&event))
+    return EndedTrigger{cancelled->account.id, cancelled->order, cancelled->reason};
+  const auto* fired = std::get_if<exchange::TriggerOrderFired>(&event);
+  if (fired == nullptr || !fired->rejection) return std::nullopt;
+  return EndedTrigger{fired->account.id, fired->order, std::nullopt};
+}
+
+ClosedOrder describe_ended_trigger(const EndedTrigger& trigger, const ProvenResults& block, std::uint32_t page_index) {
   return {.status = OrderStatus::cancelled,
           .account = trigger.account,
           .client_order_id = trigger.order.client_order_id,
@@ -62,52 +76,6 @@ ClosedOrder describe_ended_trigger(const history_index::EndedTrigger& trigger, c
           .closed_height = block.header.height,
           .closed_time_ms = block.header.time_ms,
           .proof = EventProof{block.finality, {make_page_proof(*block.results, page_index)}}};
-}
-
-// The last event that ends a use of one client order id in a block.
-struct LastClosing {
-  std::optional<OrderId> order_id;
-  std::optional<ClosedOrder> trigger;  // It has ended after `order_id`.
-  exchange::TriggerId trigger_id;
-  std::optional<exchange::TriggerId> rearmed_trigger_id;  // It holds the remainder of `order_id`.
-};
-
-// A new exit has no action_index either, but its quantity is 0.
-bool is_rearmed(const exchange::TriggerOrderPlaced& placed) {
-  return !placed.action_index && placed.order.quantity != exchange::Quantity{};
-}
-
-LastClosing find_last_closing(const ProvenResults& block, exchange::AccountId account,
-                              exchange::ClientOrderId client_order_id) {
-  LastClosing last;
-  for_each_event(block.results->pages, [&](const exchange::Event& event, std::uint32_t page_index) {
-    const auto closed = history_index::find_closed_order(event);
-    if (closed && closed->account == account && closed->client_order_id == client_order_id) last = {closed->order_id};
-    const auto ended = history_index::find_ended_trigger(event);
-    if (ended && ended->account == account && ended->order.client_order_id == client_order_id) {
-      last.trigger = describe_ended_trigger(*ended, block, page_index);
-      last.trigger_id = ended->order.trigger_id;
-    }
-    const auto* const placed = std::get_if<exchange::TriggerOrderPlaced>(&event);
-    if (placed != nullptr && placed->account.id == account && placed->order.client_order_id == client_order_id &&
-        is_rearmed(*placed) && !last.trigger) {
-      last.rearmed_trigger_id = placed->order.trigger_id;
-    }
-  });
-  return last;
-}
-
-// Returns a result without an order_id and a trigger if no block is left.
-Result<LastClosing> search_last_closing(BlockSearch& search, exchange::AccountId account,
-                                        exchange::ClientOrderId client_order_id) {
-  while (true) {
-    const auto block = search.read_previous_block();
-    if (!block) return block.error();
-    if (!*block) return LastClosing{};
-    LastClosing last = find_last_closing(**block, account, client_order_id);
-    if (last.order_id || last.trigger) return last;
-    search.refund_collision(**block);
-  }
 }
 
 }  // namespace
@@ -136,23 +104,32 @@ Result<ClosedOrder> read_closed_order(ResultsReader& reader, OrderId order_id, H
   }
 }
 
-Result<std::optional<ClosedOrder>> find_closed_client_order(ResultsReader& reader, exchange::AccountId account,
-                                                            exchange::ClientOrderId client_order_id, Height height) {
+Result<std::optional<ClosedClientOrder>> find_closed_client_order(ResultsReader& reader, exchange::AccountId account,
+                                                                  exchange::ClientOrderId client_order_id,
+                                                                  Height height) {
   BlockSearch search{reader, {history_index::make_client_order_key(account, client_order_id)}, height};
-  const Result<LastClosing> last = search_last_closing(search, account, client_order_id);
-  if (!last && !is_account_created_after(reader, account, {search.get_cursor(), height})) return last.error();
-  if (!last) return std::optional<ClosedOrder>{};
-  if (last->trigger) {
-    // If it is the remainder of a firing that filled in part, the order of that firing has the fills.
-    const Result<LastClosing> firing = last->order_id ? last : search_last_closing(search, account, client_order_id);
-    if (!firing || !firing->order_id || firing->rearmed_trigger_id != last->trigger_id) return last->trigger;
-    const Result<ClosedOrder> order = read_closed_order(reader, *firing->order_id, height);
-    return order && order->status == OrderStatus::cancelled ? std::optional{*order} : last->trigger;
+  std::optional<OrderId> order_id;
+  std::optional<ClosedClientOrder> trigger;  // It has ended after `order_id`.
+  while (!order_id && !trigger) {
+    const auto block = search.read_previous_block();
+    if (!block && !is_account_created_after(reader, account, {search.get_cursor(), height})) return block.error();
+    if (!block || !*block) break;
+    for_each_event((*block)->results->pages, [&](const exchange::Event& event, std::uint32_t page_index) {
+      const auto closed = history_index::find_closed_order(event);
+      if (closed && closed->account == account && closed->client_order_id == client_order_id) {
+        order_id = closed->order_id;
+        trigger.reset();
+      }
+      const auto ended = find_ended_trigger(event);
+      if (ended && ended->account == account && ended->order.client_order_id == client_order_id)
+        trigger = {describe_ended_trigger(*ended, **block, page_index), ended->order.trigger_id};
+    });
+    if (!order_id && !trigger) search.refund_collision(**block);
   }
-  if (!last->order_id) return std::optional<ClosedOrder>{};
-  const Result<ClosedOrder> order = read_closed_order(reader, *last->order_id, height);
+  if (trigger || !order_id) return trigger;
+  const Result<ClosedOrder> order = read_closed_order(reader, *order_id, height);
   if (!order) return order.error();
-  return std::optional{*order};
+  return std::optional{ClosedClientOrder{*order}};
 }
 
 }  // namespace furrow::gateway

@@ -33,11 +33,16 @@ struct ClosedOrder {
 // The order has been closed at or below `height`. An error means that this node's history does not show how.
 [[nodiscard]] Result<ClosedOrder> read_closed_order(ResultsReader& reader, exchange::OrderId order_id, Height height);
 
+struct ClosedClientOrder {
+  ClosedOrder order;
+  std::optional<exchange::TriggerId> trigger_id;  // Of a trigger order that ended without becoming an order.
+};
+
 // The last order with these ids that was closed at or below `height`, or nothing if the whole history has none. A
 // trigger order that ended without becoming an order is `cancelled`, with the order_id 0 and its trigger price.
-[[nodiscard]] Result<std::optional<ClosedOrder>> find_closed_client_order(ResultsReader& reader,
-                                                                          exchange::AccountId account,
-                                                                          exchange::ClientOrderId client_order_id,
-                                                                          Height height);
+[[nodiscard]] Result<std::optional<ClosedClientOrder>> find_closed_client_order(ResultsReader& reader,
+                                                                                exchange::AccountId account,
+                                                                                exchange::ClientOrderId client_order_id,
+                                                                                Height height);
 
 }  // namespace furrow::gateway

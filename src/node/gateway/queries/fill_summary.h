@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/queries/block_search.h"
+#include "gateway/queries/closed_order.h"
 
 namespace furrow::gateway {
 
@@ -16,5 +17,10 @@ struct FillSummary {
 [[nodiscard]] FillSummary read_fill_summary(BlockSearch& search, const history_index::OrderIds& order,
                                             exchange::Quantity filled_quantity,
                                             std::span<const exchange::Event> later_events = {});
+
+// The chain arms a fired trigger order again for its remainder, under the same client order id. This adds the fills of
+// such earlier firings to `closed` and `summary`, or clears their totals if the history shows only a part of the
+// firings. Blocks on the disk.
+void add_earlier_firings(ResultsReader& reader, ClosedClientOrder& closed, FillSummary& summary);
 
 }  // namespace furrow::gateway

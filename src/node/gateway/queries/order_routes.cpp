@@ -49,11 +49,6 @@ QueryResult describe_open_order(const QuerySource& source, const exchange::Order
   return source.make_response(StatusField{OrderStatus::open}, order, summarize_fills(source, order));
 }
 
-QueryResult describe_closed_order(const QuerySource& source, ClosedOrder order, bool includes_proof) {
-  if (!includes_proof) order.proof.reset();
-  return source.make_response(order, summarize_fills(source, order));
-}
-
 QueryResult get_order(const QuerySource& source, const OrderParameters& parameters) {
   const exchange::OrderId order_id = parameters.order_id;
   if (const auto order = source.get_exchange().find_order(order_id)) {
@@ -64,7 +59,8 @@ QueryResult get_order(const QuerySource& source, const OrderParameters& paramete
   }
   Result<ClosedOrder> order = read_closed_order(*source.results, order_id, source.get_height());
   if (!order) return report_unavailable(order.error());
-  return describe_closed_order(source, *std::move(order), parameters.proofs);
+  if (!parameters.proofs) order->proof.reset();
+  return source.make_response(*order, summarize_fills(source, *order));
 }
 
 QueryResult get_client_order(const QuerySource& source, exchange::AccountId account,
@@ -72,11 +68,14 @@ QueryResult get_client_order(const QuerySource& source, exchange::AccountId acco
   if (const auto order = source.get_exchange().find_client_order(account, parameters.client_order_id)) {
     return describe_open_order(source, *order);
   }
-  const auto order =
-      find_closed_client_order(*source.results, account, parameters.client_order_id, source.get_height());
-  if (!order) return report_unavailable(order.error());
-  if (!*order) return source.report_missing(fmt::format("order with client_order_id {}", parameters.client_order_id));
-  return describe_closed_order(source, **order, parameters.proofs);
+  auto answer = find_closed_client_order(*source.results, account, parameters.client_order_id, source.get_height());
+  if (!answer) return report_unavailable(answer.error());
+  if (!*answer) return source.report_missing(fmt::format("order with client_order_id {}", parameters.client_order_id));
+  ClosedClientOrder& closed = **answer;
+  if (!parameters.proofs) closed.order.proof.reset();
+  FillSummary fills = summarize_fills(source, closed.order);
+  add_earlier_firings(*source.results, closed, fills);
+  return source.make_response(closed.order, fills);
 }
 
 }  // namespace
