@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 import furrow
+from furrow import session_numbers
 from furrow.account_queue import SESSION_CHANGE_TIMEOUT_S, AccountQueue
 from furrow.requests import RequestDraft, sign_drafts
 from furrow.restart_barrier import RestartBarrier
@@ -428,6 +429,24 @@ def test_first_request_with_a_session_nonce_is_sent_at_once_and_supersedes_earli
     first = decode_current(ModelClient(nonce=7).submit_actions(CANCEL))
     for body, sequence in (request.get_versions()[0].decode_body() for request in exported):
         assert body.nonce == 7 and sequence.number < first.number
+
+
+@pytest.mark.parametrize(
+    ("old_offset_ms", "new_offset_ms"),
+    [(0, -2000), pytest.param(2000, 0, marks=pytest.mark.xfail(strict=True, reason="the old number is in the future"))],
+)
+def test_restarted_program_on_a_slower_clock_continues_its_session(monkeypatch, old_offset_ms, new_offset_ms):
+    def submit_after_start(time_ms, offset_ms, *actions):
+        monkeypatch.setattr(session_numbers, "_next_number", 0)
+        monkeypatch.setattr(session_numbers, "time", SimpleNamespace(time_ns=lambda: (time_ms + offset_ms) * 10**6))
+        client = ModelClient(nonce=7)
+        client.time_ms, client.get_clock = time_ms, lambda: Clock(time_ms + offset_ms, time_ms - 100)
+        return [client.submit_actions(action).number for action in actions]
+
+    start_time_ms = 1_800_000_000_000
+    (order_number,) = submit_after_start(start_time_ms, old_offset_ms, BID)
+    cancel_number, next_number = submit_after_start(start_time_ms + 500, new_offset_ms, CANCEL, BID)
+    assert order_number < cancel_number < next_number
 
 
 def test_exported_order_with_a_session_nonce_waits_for_an_exported_cancel():

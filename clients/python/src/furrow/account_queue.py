@@ -134,8 +134,8 @@ class AccountQueue:
                 if not session.can_sign(submission, clock):
                     return
                 draft = submission.request.draft
-                if self._options.nonce is not None and draft is not None and draft.number <= self._last_shared_number:
-                    draft.number = reserve_number()
+                if self._options.nonce is not None and draft is not None and self._needs_new_number(draft, clock):
+                    draft.number = reserve_number(clock.block_time_ms)
                 if not session.sign_submission(submission, clock):
                     continue
             if submission.nonce == self._options.nonce:
@@ -192,6 +192,11 @@ class AccountQueue:
         del self.waiting[submission]
         self._waiting_cancel_alls.pop(submission, None)
         self._ready_count -= submission.has_capacity
+
+    def _needs_new_number(self, draft: RequestDraft, clock: Clock) -> bool:
+        """A first number from a clock that is behind the chain can be below one that an earlier process executed."""
+        is_clock_slow = clock.local_time_ms < clock.block_time_ms
+        return draft.number <= self._last_shared_number or (is_clock_slow and not self._last_shared_number)
 
     def _update_proven_numbers(self) -> None:
         for session in self._active_sessions:

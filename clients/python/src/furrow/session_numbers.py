@@ -18,17 +18,19 @@ _lock = threading.RLock()  # A signal handler can export a request.
 _next_number = _MIN_NUMBER
 
 
-def _reserve_range(size: int) -> int:
+def _reserve_range(size: int, min_time_ms: int = 0) -> int:
     """Returns the start of the range, which is a multiple of `size`."""
     global _next_number
     with _lock:
-        start = -(-max(_next_number, _NUMBERS_PER_NS * time.time_ns()) // size) * size
+        time_ns = max(time.time_ns(), min_time_ms * 1_000_000)
+        start = -(-max(_next_number, _NUMBERS_PER_NS * time_ns) // size) * size
         _next_number = start + size
     return start
 
 
-def reserve_number() -> int:
-    return _reserve_range(2)
+def reserve_number(min_time_ms: int = 0) -> int:
+    """`min_time_ms` replaces this machine's clock while that is lower."""
+    return _reserve_range(2, min_time_ms)
 
 
 def reserve_batch_numbers(request_count: int) -> range:
