@@ -442,6 +442,11 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [typescript-transfer-created-recipient](bugs/typescript-transfer-created-recipient.md) | A TypeScript transfer created the account of a mistyped recipient |
 | [waiting-trigger-order-not-found](bugs/waiting-trigger-order-not-found.md) | A waiting stop-loss "did not exist" |
 | [cancelled-trigger-order-had-another-orders-status](bugs/cancelled-trigger-order-had-another-orders-status.md) | A cancelled stop-loss was reported as filled |
+| [cancels-waited-with-action-on-full-disks](bugs/cancels-waited-with-action-on-full-disks.md) | On nearly full disks, cancels waited for the other action of their request |
+| [slow-clock-superseded-restarted-session](bugs/slow-clock-superseded-restarted-session.md) | After a restart on a slower clock, cancels were superseded |
+| [isolated-margin-after-refusal-or-concurrent-close](bugs/isolated-margin-after-refusal-or-concurrent-close.md) | A refused isolated order kept its margin, and a close reported margin that had returned |
+| [rearmed-stop-loss-status-omitted-fills](bugs/rearmed-stop-loss-status-omitted-fills.md) | A stop-loss's status omitted the fills of its earlier firings |
+| [typescript-stream-stopped-at-pruned-heights](bugs/typescript-stream-stopped-at-pruned-heights.md) | TypeScript's streams could not pass pruned heights |
 | [command-misnamed-two-outcomes](bugs/command-misnamed-two-outcomes.md) | The command called an answer under newer rules false, and omitted a renewed cancel's ids |
 | [core-dumps-and-the-unit](bugs/core-dumps-and-the-unit.md) | A piped core dump held the private key, and the unit relied on procps and on an idle target |
 | [empty-disk-votes-in-two-epochs](bugs/empty-disk-votes-in-two-epochs.md) | A validator with an empty disk could vote at one height in two epochs |

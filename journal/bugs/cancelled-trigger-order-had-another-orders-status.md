@@ -14,7 +14,7 @@ The index had a client order id's key only for orders of the book, so the node's
 ## Fix
 
 A cancel and a rejected firing get that key too, and the node answers `cancelled` with the `order_id` 0 and the proof of the event. Python checks that proof.
-If the trigger order was the remainder of a firing, the answer stays that firing's cancelled order, which has the fills.
+If the trigger order was the remainder of a firing, the answer has [that firing's fills](rearmed-stop-loss-status-omitted-fills.md).
 
 The other option was a scan of the trigger history in each client. It reads an account's whole history for each unused id, in three implementations, and leaves plain HTTP clients wrong.
 
@@ -25,4 +25,3 @@ That test and `test_fired_limit_order_rests_under_its_id_and_one_without_margin_
 ## Cost
 
 One index entry for each such event, and a second search for each such answer. The Python client of 0.5.0 cannot verify the answer, and raises `UnavailableError` instead of giving a wrong one.
-The totals still cover only the last firing of a stop-loss that fired several times.
