@@ -185,7 +185,7 @@ class AnswerHandler:
         self._handle_declined(version, endpoint, refusal.retry_after_s)
 
     def _count_refusal(self, submission: Submission, refusal: Refused, now: float) -> None:
-        """Abandons `submission` once retries cannot help it, or would let an order execute late or withhold a cancel."""
+        """Abandons `submission` once retries cannot help it, or would delay an order or a cancel."""
         transport, is_permanent = self._transport, refusal.code in PERMANENT_REFUSALS
         grace_s = max(MIN_ACCOUNT_GRACE_S, COMMIT_INTERVAL_COUNT * self._block_interval_s)
         if refusal.code == "unknown_account" and now < submission.start_time + grace_s:
