@@ -92,11 +92,15 @@ class EventReader<E> {
         this.checkAwaitedState(connection);
       }
     } catch (error) {
-      // The skipped heights had an event.
-      throw error instanceof ProofError ? (this.skippedRefusal ?? error) : error;
+      throw this.findCause(error);
     } finally {
       this.retractUpdates(() => true);
     }
+  }
+
+  /** After a skip, an omission shows that the pruned heights had an event. */
+  private findCause(error: unknown): unknown {
+    return error instanceof ProofError ? (this.skippedRefusal ?? error) : error;
   }
 
   /** Subscribes again after the pruned heights, or throws `error`. The next event shows whether they had any. */
