@@ -18,7 +18,7 @@ On 100 validators in one site, of which about a tenth lacked processor time, rou
 | A validator counts itself as slow after missing two votes in a row | Built; the same results as the next row. Replaced, because faulty leaders could make every honest validator hand over. |
 | **The leader announces its choice six heights ahead. Others probe it, and it answers f + 1 probes. It counts itself as slow for 5 s after a late wakeup.** | Chosen. |
 
-A probe is a `HandOver` that names the leader itself, and so is the announcement of a ready leader. No such message can appear in a valid block, so no format or voting rule changed. Release 0.5.0 answers no probe, so probes start with rules version 6.
+The announcement of a ready leader is a `HandOver` that names the leader itself. A probe was one too, [which was a bug](bugs/probe-was-a-hand-over.md). No voting rule changed. Release 0.5.0 answers no probe, so probes start with rules version 6.
 
 **Why liars cannot take a timely leader's term.** A quorum has f + 1 honest signers, each of which probed the leader a round time before it signed. The leader answers the last of those probes at the latest, whatever it knows of the chain. So one of them
 has the answer unless the leader needs more than a round time to answer. Liars cannot trigger an early answer, because they have only f probes.

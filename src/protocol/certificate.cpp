@@ -50,6 +50,10 @@ Hash hash_hand_over(const Chain& chain, Term term, PeerIndex successor) {
   return hash_values(Domain::hand_over, chain.get_epoch().id, term, successor);
 }
 
+Hash hash_leader_probe(const Chain& chain, Term term, PeerIndex leader) {
+  return hash_values(Domain::leader_probe, chain.get_epoch().id, term, leader);
+}
+
 QuorumCertificate make_genesis_certificate(const Chain& chain) {
   const Epoch& epoch = chain.get_epoch();
   return {.data = {.height = epoch.root_height, .block_id = epoch.id, .demotions = epoch.demotions}};

@@ -75,6 +75,7 @@ struct TimeoutCertificate {
 [[nodiscard]] Hash hash_vote(const Chain& chain, const VoteData& data);
 [[nodiscard]] Hash hash_timeout(const Chain& chain, Term term, Height highest_qc_height);
 [[nodiscard]] Hash hash_hand_over(const Chain& chain, Term term, PeerIndex successor);
+[[nodiscard]] Hash hash_leader_probe(const Chain& chain, Term term, PeerIndex leader);
 
 // The certificate without signatures for the block on which the epoch of `chain` starts.
 [[nodiscard]] QuorumCertificate make_genesis_certificate(const Chain& chain);

@@ -22,6 +22,7 @@ enum class Domain : std::uint8_t {
   hand_over = 27,
   change = 28,
   epoch_history = 29,
+  leader_probe = 30,
 };
 
 [[nodiscard]] inline Hash hash_in_domain(Domain domain, ByteView encoded) {

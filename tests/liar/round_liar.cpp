@@ -53,7 +53,7 @@ Peers RoundLiar::list_next_honest_leaders() const {
 
 // Those leaders then sign no QC, and do not learn from the liars that their terms are near.
 void RoundLiar::exclude_next_leaders(Peers& peers, ConsensusPeerMessage& message) const {
-  if (std::holds_alternative<HandOver>(message)) return;
+  if (std::holds_alternative<HandOver>(message) || std::holds_alternative<LeaderProbe>(message)) return;
   auto* const proposal = std::get_if<Proposal>(&message);
   for (const PeerIndex leader : list_next_honest_leaders()) {
     std::erase(peers, leader);

@@ -44,13 +44,32 @@ TEST(LateLeaderTest, LiarsThatHideTheChainFromTheNextLeadersTakeNoTerm) {
   run.cluster.get_demotion_checker().start_checking();
   run.adversary.set_strategy({liar::Behavior::excluded_leaders});
   std::size_t probe_count = 0;
-  run.cluster.get_network().set_filter([&](HostIndex, HostIndex receiver, const PeerMessage& message) {
-    const auto* hand_over = find_message<ConsensusPeerMessage, HandOver>(message);
-    probe_count += hand_over != nullptr && hand_over->successor == receiver ? 1 : 0;
+  run.cluster.get_network().set_filter([&](HostIndex, HostIndex, const PeerMessage& message) {
+    probe_count += find_message<ConsensusPeerMessage, LeaderProbe>(message) != nullptr ? 1 : 0;
     return true;
   });
   run.simulator.run_for(6s);
   EXPECT_GT(probe_count, 100U);
+}
+
+// After a change of the schedule, a quorum of such signatures would give it the term of an honest leader.
+TEST(LateLeaderTest, ALeaderThatAnnouncesNothingCollectsNoHandOverToItself) {
+  RunningCluster run{make_local_options(), 1, 5ms};
+  constexpr HostIndex kLateHost = 9;
+  const consensus::LeaderSchedule schedule{run.cluster.get_chain()};
+  VoteData parent;
+  std::map<bool, std::size_t> signature_counts;  // For its terms, by whether they name it.
+  run.cluster.get_network().set_filter([&](HostIndex sender, HostIndex, const PeerMessage& message) {
+    if (const auto* vote = find_message<ConsensusPeerMessage, Vote>(message)) parent = vote->data;
+    const auto* hand_over = find_message<ConsensusPeerMessage, HandOver>(message);
+    if (hand_over == nullptr || sender == kLateHost) return hand_over == nullptr;
+    if (schedule.get_leader(run.cluster.get_chain().get_first_height(hand_over->term), parent) == kLateHost)
+      ++signature_counts[hand_over->successor == kLateHost];
+    return true;
+  });
+  run.simulator.run_for(2s);
+  EXPECT_GT(signature_counts[false], 0U);
+  EXPECT_EQ(signature_counts[true], 0U);
 }
 
 // One faulty validator could otherwise stall two terms in a row.

@@ -28,16 +28,13 @@ Term LeaderProber::get_announced_term() const {
   return replica_.chain.get_term(replica_.get_next_proposal_height() + kAnnouncementLeadHeightCount);
 }
 
-bool LeaderProber::is_probed(const HandOver& hand_over) const {
-  const PeerIndex self = replica_.context.self;
-  if (hand_over.successor != self ||
-      hand_overs_.list_signatures(hand_over.term, self).size() != replica_.chain.get_max_faulty_count() + 1) {
-    return false;
-  }
-  if (replica_.get_leader(replica_.chain.get_first_height(hand_over.term)) == self) return true;
-  // The same messages give the present leader the next term. Otherwise this validator may have missed a demotion.
-  return is_enabled() &&
-         !(hand_over.term == replica_.safety.get_current_term() + 1 && replica_.get_next_proposer() == self);
+bool LeaderProber::record_probe(PeerIndex signer, const LeaderProbe& probe) {
+  const std::size_t index = probe.term.value % HandOverTable::kTermCount;
+  if (probe.leader != replica_.context.self || probe.term < probed_terms_[signer][index]) return false;
+  probed_terms_[signer][index] = probe.term;
+  const auto count =
+      std::ranges::count_if(probed_terms_, [&](const auto& terms) { return terms[index] == probe.term; });
+  return std::cmp_equal(count, replica_.chain.get_max_faulty_count() + 1);
 }
 
 void LeaderProber::send_probe(MonotonicTime now) {
@@ -52,7 +49,7 @@ void LeaderProber::send_probe(MonotonicTime now) {
     return;
   }
   probe = {term, leader, now};
-  replica_.context.outbox.send_to_peer(leader, replica_.safety.sign_hand_over(term, leader));
+  replica_.context.outbox.send_to_peer(leader, replica_.safety.sign_leader_probe(term, leader));
 }
 
 std::optional<MonotonicTime> LeaderProber::find_probe_time(Term term, PeerIndex leader) const {

@@ -121,8 +121,9 @@ class SafetyRules {
 
   // Abstains for the rest of the current term. Requires !is_recovering().
   [[nodiscard]] Timeout sign_timeout();
-  // Safety depends on neither of these, so they need no durable record.
+  // Safety depends on none of these, so they need no durable record.
   [[nodiscard]] HandOver sign_hand_over(Term term, PeerIndex successor) const;
+  [[nodiscard]] LeaderProbe sign_leader_probe(Term term, PeerIndex leader) const;
   [[nodiscard]] SkipRequest sign_skip_request(Term term) const;
 
  private:
