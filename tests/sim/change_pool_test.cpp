@@ -121,6 +121,24 @@ TEST_F(ChangePoolTest, AValidatorWhoseReplacementWaitsDrainsAgainAfterANewLinkOr
   EXPECT_TRUE(is_draining(3));
 }
 
+TEST_F(ChangePoolTest, APeerThatKeepsRestartingDrainsAWaitingValidatorForABoundedTime) {
+  run.simulator.run_for(1s);
+  report_sync_status({.is_history_scarce = true});
+  Operators::submit_change(cluster.get_host(0), operators.sign_key_change(3, false, 70s));
+  Duration drain_time{};
+  for (int restart_count = 0; restart_count < 20; ++restart_count) {
+    for (const bool is_up : {false, true}) cluster.get_host(3).get_outbox().send<ConsensusInput>(LinkChanged{0, is_up});
+    report_sync_status({.is_history_scarce = true});
+    run.simulator.run_for(3s);
+    if (is_draining(3)) drain_time += 3s;
+  }
+  EXPECT_GE(drain_time, 6s);
+  EXPECT_LE(drain_time, 27s);
+  report_sync_status({});
+  run.simulator.run_for(200ms);
+  EXPECT_TRUE(is_draining(3));
+}
+
 TEST_F(ChangePoolTest, AReplacedValidatorPassesOnAChangeThatOnlyItGot) {
   cluster.get_host(0).get_outbox().send_to_peer(3, ConsensusPeerMessage{operators.sign_key_change(3, false)});
   run.simulator.run_for(200ms);

@@ -32,7 +32,7 @@ void ChangePool::record_closing_block(const BlockContent& block, Instant now) {
   const SignedChange& signed_change = block.epoch_end->signed_change;
   if (find_or_add_entry(block.proposer, signed_change, now) != nullptr &&
       is_key_replaced(signed_change.change, context_.self))
-    restart_drain(now.monotonic);
+    waiting_drain_end_time_ = now.monotonic + kWaitingDrainTime;
   if (find_rules_activation(signed_change.change) != nullptr && now.monotonic >= activation_retry_time_)
     activation_retry_time_ = now.monotonic + kActivationRetryInterval;
 }
@@ -59,7 +59,8 @@ ChangePool::Entry* ChangePool::find_or_add_entry(PeerIndex sender, SignedChange 
   for (const PeerIndex index : list_replaced_indexes(change)) {
     if (index == context_.self) {
       drain_end_time = now.monotonic + std::chrono::milliseconds{change.deadline_ms - now.unix_ms};
-      restart_drain(now.monotonic);
+      waiting_drain_end_time_ = now.monotonic + kWaitingDrainTime;
+      drain_budget_full_time_ = {};
     } else if (sender != context_.self && sender != index && links_.is_up(index)) {
       context_.outbox.send_to_peer(index, signed_change);
     }
@@ -183,6 +184,15 @@ std::optional<EpochEnd> ChangePool::make_epoch_end(const VoteData& parent, UnixT
       return EpochEnd{entry.signed_change, list_carried_demotions(change, parent)};
   }
   return std::nullopt;
+}
+
+void ChangePool::restart_drain(MonotonicTime now) {
+  const MonotonicTime end_time = now + kWaitingDrainTime;
+  const MonotonicTime full_time = std::max(now, drain_budget_full_time_) +
+                                  (kRepeatedDrainDivisor * (end_time - std::max(now, waiting_drain_end_time_)));
+  if (full_time > now + (kRepeatedDrainDivisor * kMaxRepeatedDrainTime)) return;
+  drain_budget_full_time_ = full_time;
+  waiting_drain_end_time_ = end_time;
 }
 
 bool ChangePool::is_draining(MonotonicTime now) const {

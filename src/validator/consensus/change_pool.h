@@ -15,6 +15,10 @@ namespace furrow::consensus {
 // of a rules version also waits for the validators' signals.
 class ChangePool {
  public:
+  // Peers can repeat links and reports at will, so these prolong a waiting drain by at most this much at once, and then
+  // for this fraction of the time.
+  static constexpr Duration kMaxRepeatedDrainTime = std::chrono::seconds{16};
+  static constexpr int kRepeatedDrainDivisor = 20;
   // A change that replaces a validator's key waits this long, so that the requests which it has accepted can commit.
   static constexpr Duration kDrainTime = std::chrono::seconds{1};
   // While this validator's replacement waits for the history, it drains only for this long after each event that may
@@ -42,7 +46,7 @@ class ChangePool {
   // Whether an unexpired change that a leader may propose replaces this validator's key. It then accepts no requests.
   [[nodiscard]] bool is_draining(MonotonicTime now) const;
   // The leaders' view of the holders can differ from this validator's, most of all after a partition.
-  void restart_drain(MonotonicTime now) { waiting_drain_end_time_ = now + kWaitingDrainTime; }
+  void restart_drain(MonotonicTime now);
 
   // A replacement waits while the old node may hold one of the last copies of the history.
   void set_sync_status(const SyncStatus& status, MonotonicTime now);
@@ -88,6 +92,7 @@ class ChangePool {
   std::multimap<std::optional<PeerIndex>, Entry> entries_;  // By Change::sole_operator, and then the newest first.
   std::map<PeerIndex, RulesVersion> signals_;               // Only those of later versions.
   MonotonicTime activation_retry_time_;
+  MonotonicTime drain_budget_full_time_;  // When the time that restart_drain() has used is available again.
   MonotonicTime waiting_drain_end_time_;
   SyncStatus sync_status_;
   // With their expiry times. Sync's update interval bounds their number.
