@@ -39,6 +39,8 @@ Result<exchange::UpdateExchange> take_exchange_update(json::Object& members, con
     if (const UnixTimeMs time_ms = update->update_markets[index].delisting_time_ms.value_or(0);
         time_ms > 0 && time_ms < kMinTimeMs)
       return make_error("delisting_time_ms is {}; expected 0, or a Unix time in milliseconds", time_ms);
+    if (update->update_markets[index].max_open_interest == exchange::Quantity{} && !config.is_initial_price_tradable)
+      return make_error("max_open_interest is 0, which removes the limit; set 1 to stop the open interest's growth");
   }
   return update;
 }

@@ -161,12 +161,14 @@ def test_wrong_addresses_do_not_halt_the_chain_and_a_replaced_node_names_its_suc
 def test_propose_refuses_an_unbounded_market_except_on_a_test_network(start_localnet, tmp_path):
     (parameters_file := tmp_path / "parameters.json").write_text('{"exchange": {"is_initial_price_tradable": false}}')
     localnet = start_localnet("--parameters", parameters_file)
-    (change_file := tmp_path / "change.json").write_text('{"add_markets": [{"symbol": "NEW-PERP"}]}')
+    change_file = tmp_path / "change.json"
     arguments = ("governance", "propose", "--change", change_file, "--output", tmp_path / "proposal.json")
-    assert (
-        "no max_open_interest"
-        in localnet.run_client(*arguments, expected_exit_code=ExitCode.CONFIGURATION_ERROR).stderr
-    )
+    for change, expected in (
+        ('{"add_markets": [{"symbol": "NEW-PERP"}]}', "no max_open_interest"),
+        ('{"update_markets": [{"symbol": "M0-PERP", "max_open_interest": 0}]}', "which removes the limit"),
+    ):
+        change_file.write_text(change)
+        assert expected in localnet.run_client(*arguments, expected_exit_code=ExitCode.CONFIGURATION_ERROR).stderr
     Operators(localnet).propose_change({"add_markets": [{"symbol": "NEW-PERP", "max_open_interest": 1000}]})
 
 
