@@ -88,6 +88,13 @@ def test_unusable_parameters_are_rejected(tmp_path: Path, exchange, options, exp
     assert not (tmp_path / "genesis.json").exists()
 
 
+def test_request_lifetime_must_exceed_the_commit_delay_of_an_idle_chain(tmp_path: Path) -> None:
+    parameters = {"block_interval_ms": 2_000, "max_request_lifetime_ms": 5_000}
+    arguments = (parameters, *OPTIONS, *write_descriptors(tmp_path))
+    result = run_genesis(tmp_path, *arguments, expected_exit_code=ExitCode.CONFIGURATION_ERROR)
+    assert "max_request_lifetime_ms is 5000" in result.stderr
+
+
 @pytest.mark.parametrize(
     ("options", "expected"),
     [

@@ -55,6 +55,16 @@ Result<void> validate_new_chain(const Genesis& genesis) {
         "max_oracle_age_ms is {}, so prices expire between blocks; expected at least twice block_interval_ms={}",
         genesis.exchange.max_oracle_age_ms, genesis.block_interval_ms);
   }
+  // An idle chain's committed block is up to three intervals old, and a request must outlast one more.
+  constexpr std::uint32_t kIdleIntervalCount = 4;
+  constexpr std::uint32_t kOrderLifetimeMs = 3'000;
+  if (const std::uint32_t min_ms = (kIdleIntervalCount * genesis.block_interval_ms) + kOrderLifetimeMs;
+      genesis.max_request_lifetime_ms < min_ms) {
+    return make_error(
+        "max_request_lifetime_ms is {}, so an idle chain refuses requests; expected at least {} with "
+        "block_interval_ms={}",
+        genesis.max_request_lifetime_ms, min_ms, genesis.block_interval_ms);
+  }
   return validate_trade_resources(genesis.exchange);
 }
 
