@@ -490,6 +490,13 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [torn-archive-reported-as-damage](bugs/torn-archive-reported-as-damage.md) | A power loss during compaction was reported as a damaged archive |
 | [validator-without-a-vote-looked-silent](bugs/validator-without-a-vote-looked-silent.md) | A validator without a vote looked silent |
 | [waiting-replacement-refused-orders](bugs/waiting-replacement-refused-orders.md) | A validator refused all orders while its replacement waited |
+| [full-trigger-table-abort](bugs/full-trigger-table-abort.md) | A bracket on a full trigger table aborted every validator |
+| [full-position-table-abort](bugs/full-position-table-abort.md) | Fills on a full position table aborted every validator |
+| [output-options-overwrote-keys](bugs/output-options-overwrote-keys.md) | Output options overwrote key files |
+| [probe-was-a-hand-over](bugs/probe-was-a-hand-over.md) | A probe was a valid hand-over signature |
+| [restarting-peer-prolonged-a-drain](bugs/restarting-peer-prolonged-a-drain.md) | A restarting peer kept a validator draining |
+| [zero-open-interest-limit](bugs/zero-open-interest-limit.md) | A proposal could remove a market's limit on open interest |
+| [lifetime-below-commit-delay](bugs/lifetime-below-commit-delay.md) | A genesis could make an idle chain refuse every request |
 | [race-in-the-heap-account](bugs/race-in-the-heap-account.md) | The simulator's heap account had a data race |
 | [central-site-stayed-inline](bugs/central-site-stayed-inline.md) | Validators at a central site kept the inline route |
 | [thief-blocked-its-revocation](bugs/thief-blocked-its-revocation.md) | A stolen trade key could block its revocation |
