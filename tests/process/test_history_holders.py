@@ -4,7 +4,7 @@ import shutil
 import signal
 
 from governance import Operators
-from localnet import ExitCode, wait_until
+from localnet import ExitCode, run_furrow, wait_until
 
 
 def wait_until_voting(validator):
@@ -93,9 +93,9 @@ def test_the_last_validator_without_a_retention_limit_is_not_replaced(start_loca
                 lambda node=validator: node.fetch_json("/v1/status")["connected_peer_count"] == len(validators) - 1,
                 "it connects",
             )
-        result = localnet.run_client(
-            "governance", "submit", proposal_file, "--timeout-s", 2, expected_exit_code=ExitCode.RESOURCE_UNAVAILABLE
-        )
+        endpoints = ",".join(validator.api_url for validator in validators)
+        arguments = (proposal_file, "--endpoints", endpoints, "--genesis", localnet.genesis_file, "--timeout-s", 2)
+        result = run_furrow("governance", "submit", *arguments, expected_exit_code=ExitCode.RESOURCE_UNAVAILABLE)
         assert "last validator without a retention limit" in result.stderr
 
     for validator in pruning_validators:
