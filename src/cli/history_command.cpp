@@ -3,6 +3,8 @@
 #include "cli/account_options.h"
 #include "cli/exchange_format.h"
 #include "cli/query_options.h"
+#include "client/endpoint_race.h"
+#include "client/node_status.h"
 
 // The commands that print a table without a proof: candles, tickers and the histories of an account.
 namespace furrow::cli {
@@ -165,22 +167,33 @@ class HistoryQuery {
     const Height min_height = is_first ? Height{arguments_.min_height} : read_member<Height>(previous_page, "/height");
     const std::string target =
         fmt::format("{}?latest={}&allow_stalled=true&min_height={}{}", path, is_first, min_height, parameters);
+    using Answer = Result<std::optional<json::Value>>;
     std::vector<std::string> failures;
-    for (const client::Endpoint& endpoint : cluster_.endpoints) {
-      const auto chain_id = client::read_field<Hash>(client::fetch_json(endpoint, "/v1/status"), "/chain_id");
-      if (!chain_id || *chain_id != cluster_.get_chain().get_id()) {
-        failures.push_back(chain_id ? endpoint.get_url() + " serves another chain" : chain_id.error().message);
-        continue;
-      }
-      const Result<std::optional<json::Value>> answer = client::find_json(endpoint, target);
-      if (answer && !*answer)
-        fail_command(ExitCode::failure, make_error("{} is not_found at {}", path, endpoint.get_url()));
-      if (answer && (*answer)->is_object()) {
-        json::Object page = (*answer)->get_object();
-        page["is_verified"] = false;
-        return page;
-      }
-      failures.push_back(answer ? endpoint.get_url() + " answered no JSON object" : answer.error().message);
+    std::optional<json::Object> page;
+    std::optional<Error> absence;
+    client::race_endpoints(
+        cluster_.endpoints, 1,
+        [&](const client::Endpoint& endpoint, const std::stop_token& stop_token) -> Answer {
+          const auto mismatch = client::find_chain_mismatch(cluster_.get_chain(), endpoint, stop_token);
+          FURROW_RETURN_IF_ERROR(mismatch);
+          if (*mismatch) return Error{**mismatch};
+          return client::find_json(endpoint, target, client::kDefaultHttpTimeout, client::kDefaultLookupTimeout,
+                                   stop_token);
+        },
+        [&](const client::Endpoint& endpoint, const Answer& answer) {
+          if (answer && !*answer) {
+            absence = make_error("{} is not_found at {}", path, endpoint.get_url());
+          } else if (answer && (*answer)->is_object()) {
+            page = (*answer)->get_object();
+          } else {
+            failures.push_back(answer ? endpoint.get_url() + " answered no JSON object" : answer.error().message);
+          }
+          return page || absence;
+        });
+    if (absence) fail_command(ExitCode::failure, *absence);
+    if (page) {
+      (*page)["is_verified"] = false;
+      return *std::move(page);
     }
     return make_error("no endpoint answered: {}", fmt::join(failures, "; "));
   }

@@ -292,6 +292,20 @@ def test_paused_endpoint_takes_little_of_a_short_lifetime(shared_localnet, key_f
         assert any(b"sending request" in result.stderr for result in results)
 
 
+def test_table_command_asks_a_second_endpoint_while_the_first_is_paused(shared_localnet):
+    with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
+        endpoints = ",".join(f"http://127.0.0.1:{listener.getsockname()[1]}" for listener in (first, second))
+        command = make_command("tickers", "--endpoints", endpoints, "--localnet", shared_localnet.directory)
+        with subprocess.Popen(command, stderr=subprocess.PIPE) as process:
+            first.settimeout(TIMEOUT_S)
+            second.settimeout(TIMEOUT_S)
+            with first.accept()[0] as connection, second.accept()[0]:
+                assert connection.recv(4096).startswith(b"GET ")
+                with pytest.raises(BlockingIOError):  # The command has not closed this connection.
+                    connection.recv(1, socket.MSG_DONTWAIT)
+            assert b"no endpoint answered" in process.communicate(timeout=TIMEOUT_S)[1]
+
+
 def test_unanswered_host_name_does_not_block_a_cancel(shared_localnet, key_file, offset_files):
     endpoints = ",".join(["http://unanswered.invalid:1", *list_endpoints(shared_localnet)])
     result = shared_localnet.run_client("order", "cancel", "--all", "--key", key_file, "--endpoints", endpoints)
