@@ -143,6 +143,23 @@ def test_trader_places_cancels_closes_and_looks_up(browser, shared_localnet, cli
     assert browser.get_log("browser") == []
 
 
+def test_page_shows_a_reduced_size_and_cancels_an_opening_trigger_order(browser, shared_localnet, client, key_file):
+    market, key = client.get_market(1), furrow.load_key(key_file)
+    order, reduction = market.make_order("buy", "900", "1", client_order_id=1), market.make_replacement(1, "900", "0.6")
+    stop = market.make_trigger_order("stop_loss", "buy", "1100", "1", is_reduce_only=False)
+    result = client.execute_actions(order, reduction, stop, key=key)
+    result.raise_for_rejection()
+    shared_localnet.wait_until_ready(result.height)
+    open_trading_page(browser, f"{shared_localnet.validators[0].api_url}/trade.html#market=M1-PERP")
+    connect_account(browser, ownerFile=key_file)
+    assert [row["Size"] for row in read_table(browser, "Order history")] == ["0.6000"]
+    client.execute_actions(furrow.CancelOrder(1), key=key).raise_for_rejection()
+    wait_for_element(browser, "#tabs", "Orders (1)")
+    click_element(browser, "[data-tab=Orders]")
+    click_element(browser, "[data-action=cancel-all]:enabled")
+    wait_for_element(browser, "#portfolio-note", "None")
+
+
 def test_page_on_disk_pins_the_chain_fails_over_and_keeps_pending_apart(start_localnet, browser, tmp_path):
     (tmp_path / "parameters.json").write_text(json.dumps({"exchange": {"markets": [{"symbol": "<b>A</b>"}]}}))
     options = ("--chain-name", MARKUP, "--parameters", tmp_path / "parameters.json")

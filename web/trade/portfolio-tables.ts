@@ -206,13 +206,17 @@ export async function* iterateFillRows(client: Client, accountId: number): Async
 export async function* iterateOrderRows(client: Client): AsyncGenerator<Cells, void> {
   for await (const order of client.iterateOrderHistory()) {
     const market = client.getMarket(order.market);
+    // A reduction keeps the order's row, and so its `originalQuantity`.
+    const { filledQuantity, restingQuantity, cancelledQuantity } = order;
+    const isSizeKnown = filledQuantity !== null && (restingQuantity > 0n || cancelledQuantity !== null);
+    const size = isSizeKnown ? filledQuantity + (restingQuantity || (cancelledQuantity ?? 0n)) : order.originalQuantity;
     yield {
       Time: formatDateTime(order.createdTimeMs),
       Id: String(order.orderId),
       Market: createMarketLink(client, market.index),
       Side: createSide(order.side),
       Price: formatPrice(market, order.price),
-      Size: formatQuantity(market, order.originalQuantity),
+      Size: formatQuantity(market, size),
       Filled: formatQuantity(market, order.filledQuantity),
       "Average price": formatPrice(market, order.averageFillPrice),
       Status: order.status + (order.cancelReason ? ` (${formatName(order.cancelReason)})` : ""),

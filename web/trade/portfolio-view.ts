@@ -134,7 +134,10 @@ export class PortfolioView {
     setContent("tab-note", VERIFIED_TABS.includes(this.tab) ? "Verified" : "Unverified");
     setNotice("portfolio-notice", [...this.describeDelistings(), ...this.describeSubaccounts()].join(" "));
     const rows = account && this.listRows(account);
-    const shownCount = this.showTable(new Map(rows?.slice(0, this.rowLimit)), orders.length > 0);
+    const hasOpeningTrigger = account?.triggerOrders.some(
+      ({ isReduceOnly, entryClientOrderId }) => !isReduceOnly || entryClientOrderId !== null,
+    );
+    const shownCount = this.showTable(new Map(rows?.slice(0, this.rowLimit)), orders.length > 0 || !!hasOpeningTrigger);
     const isLoading = this.data && (!this.data.portfolio.value || account);
     const checkedCount = this.data?.isolated.value?.checkedIndexes.length ?? 0;
     const isPartial = this.tab === "Positions" && checkedCount < listIsolatedIndexes(account).length;
