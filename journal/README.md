@@ -447,6 +447,8 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [isolated-margin-after-refusal-or-concurrent-close](bugs/isolated-margin-after-refusal-or-concurrent-close.md) | A refused isolated order kept its margin, and a close reported margin that had returned |
 | [rearmed-stop-loss-status-omitted-fills](bugs/rearmed-stop-loss-status-omitted-fills.md) | A stop-loss's status omitted the fills of its earlier firings |
 | [typescript-stream-stopped-at-pruned-heights](bugs/typescript-stream-stopped-at-pruned-heights.md) | TypeScript's streams could not pass pruned heights |
+| [lagging-node-hid-trigger-order-and-position](bugs/lagging-node-hid-trigger-order-and-position.md) | A lagging node hid a committed stop-loss, and part of a position from ccxt's close |
+| [python-status-of-replaced-quote-timed-out](bugs/python-status-of-replaced-quote-timed-out.md) | Python's status of a quote that is often replaced timed out |
 | [command-misnamed-two-outcomes](bugs/command-misnamed-two-outcomes.md) | The command called an answer under newer rules false, and omitted a renewed cancel's ids |
 | [core-dumps-and-the-unit](bugs/core-dumps-and-the-unit.md) | A piped core dump held the private key, and the unit relied on procps and on an idle target |
 | [empty-disk-votes-in-two-epochs](bugs/empty-disk-votes-in-two-epochs.md) | A validator with an empty disk could vote at one height in two epochs |

@@ -20,7 +20,7 @@ from python_client_support import (
     make_trade,
     run_with_proxies,
 )
-from python_proof_support import make_rewriting_proxy
+from python_proof_support import StateProxy, make_rewriting_proxy
 
 
 class EndlessResponseProxy(Proxy):
@@ -186,6 +186,36 @@ def test_replaced_order_does_not_hide_its_open_successor(shared_localnet, client
     with pytest.raises(furrow.UnavailableError, match="precedes the proven order_id"):
         fetch_status(query_timeout_s=3)
     assert fetch_status(Proxy()).status == "open"
+
+
+def test_status_of_a_quote_that_is_replaced_before_each_proof(shared_localnet, client, key):
+    prices = itertools.count(98_000)
+
+    class ReplacingProxy(Proxy):
+        async def handle_query(self, request):
+            if request.path.startswith("/v1/proofs/") and request.path.endswith("/orders/1"):
+                result = await asyncio.to_thread(client.execute_actions, furrow.ReplaceOrder(1, next(prices), 100))
+                await asyncio.to_thread(shared_localnet.wait_until_ready, result.height)
+            return await super().handle_query(request)
+
+    shared_localnet.wait_until_ready(client.execute_actions(furrow.PlaceOrder(0, "buy", 97_000, 100, 1)).height)
+    status = run_with_proxies(shared_localnet, key, [ReplacingProxy()], lambda other: other.fetch_order_status(1))
+    assert (status.status, status.resting_quantity) == ("open", 100) and status.price >= 98_000
+
+
+def test_status_finds_a_trigger_order_that_an_endpoints_first_state_lacks(shared_localnet, client, key):
+    saved_frames, proxy = [], StateProxy()
+
+    async def run_scenario(reader):
+        proxy.filter_state = lambda frame: saved_frames.append(frame) or frame
+        await reader.fetch_account()
+        order = client.get_market(0).make_trigger_order("stop_loss", "buy", "1500", "1", is_reduce_only=False)
+        (await asyncio.to_thread(client.execute_actions, order)).raise_for_rejection()
+        proxy.filter_state = lambda frame: saved_frames.pop() if saved_frames else frame
+        return await reader.fetch_order_status(order.client_order_id)
+
+    status = run_with_proxies(shared_localnet, key, [proxy], run_scenario, max_state_age_s=3600, max_faulty_endpoints=0)
+    assert status.status == "waiting"
 
 
 @pytest.mark.parametrize("members", [{"filled_notional": 7}, {"height": 2**40}, {"height": 1}])

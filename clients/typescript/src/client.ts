@@ -269,10 +269,17 @@ export class Client {
   /** Unverified. The latest waiting, open or closed order with this id, or null. */
   async fetchOrderStatus(clientOrderId: bigint, owner = this.owner): Promise<unverified.OrderStatus | null> {
     unverified.checkInteger("clientOrderId", clientOrderId, 0n, MAX_ID);
+    const findStatus = async (account: Account | null) => {
+      const trigger = account?.triggerOrders.find((order) => order.clientOrderId === clientOrderId);
+      if (account && trigger) return unverified.describeWaitingOrder(account, trigger);
+      return unverified.fetchOrderStatus(this.endpoints, `${formatAccountPath(owner)}/orders/${clientOrderId}`);
+    };
     const account = await this.fetchAccount(owner);
-    const trigger = account?.triggerOrders.find((order) => order.clientOrderId === clientOrderId);
-    if (account && trigger) return unverified.describeWaitingOrder(account, trigger);
-    return unverified.fetchOrderStatus(this.endpoints, `${formatAccountPath(owner)}/orders/${clientOrderId}`);
+    const status = await findStatus(account);
+    if (status?.status === "open" || status?.status === "waiting") return status;
+    // Another client may have just placed a trigger order with this id.
+    const latestAccount = await this.fetchAccountProof(checkOwner(owner), true);
+    return latestAccount?.lastSequence === account?.lastSequence ? status : findStatus(latestAccount);
   }
 
   /** Unverified. */

@@ -91,6 +91,29 @@ def _find_ended_trigger(order: OrderStatus, events: Iterable[Event]) -> _ProvenF
     return proven
 
 
+def _describe_open_order(order: Order, height: int) -> OrderStatus:
+    """The state does not hold the prices of its fills."""
+    return OrderStatus(
+        height=height,
+        status="open",
+        account=order.account,
+        order_id=order.order_id,
+        client_order_id=order.client_order_id,
+        market=order.market,
+        side=order.side,
+        price=order.price,
+        filled_quantity=order.filled_quantity,
+        resting_quantity=order.resting_quantity,
+        cancelled_quantity=None,
+        cancel_reason=None,
+        next_order_id=None,
+        closed_height=None,
+        closed_time_ms=None,
+        filled_notional=None if order.filled_quantity else 0,
+        average_fill_price=None,
+    )
+
+
 class OrderLookup:
     def __init__(self, queries: QueryRunner, query: OrderQuery | ClientOrderQuery) -> None:
         self._queries = queries
@@ -113,16 +136,27 @@ class OrderLookup:
         """
         if (state := await self._find_possible_state()) is None:
             return None
+        order = await self._find_status_after(state, min_order_id)
+        if isinstance(self._query, OrderQuery) or (order is not None and order.status in ("open", "waiting")):
+            return order
+        # Another client may have just placed a trigger order with this id.
+        latest_state, key = await self._find_possible_state(is_latest=True), self._query.key
+        if latest_state is None or latest_state.read_last_sequence(key) == state.read_last_sequence(key):
+            return order
+        return await self._find_status_after(latest_state, min_order_id)
+
+    async def _find_status_after(self, state: ProvenState, min_order_id: int) -> OrderStatus | None:
         if (trigger_status := self._find_trigger_status(state)) is not None:
             return trigger_status
 
         async def fetch_answer(endpoint: str, timeout_s: float) -> Answer[OrderStatus | None]:
-            assert state is not None
             order = await self._fetch_status(endpoint, timeout_s, state)
             if (order.order_id if order else 0) < min_order_id:
                 raise ProofError(f"the answer to {self._path} precedes the proven order_id {min_order_id}")
             if order is None:
                 return Answer(None, claim=f"{self._path} never existed", is_refutable=True)
+            if order.is_verified:  # No two endpoints would show the same replacement.
+                return Answer(order, order.height, claim=f"{self._path} was replaced during the query")
             return Answer(order, order.height, claim=astuple(replace(order, height=0)))
 
         answers = await self._queries.poll_endpoints(self._path, fetch_answer, self._queries.node_wait_s, True)
@@ -170,10 +204,12 @@ class OrderLookup:
         answers = await self._queries.poll_endpoints(self._path, fetch_answer, node_wait_s)
         return max(answers, key=lambda answer: answer.height).value
 
-    async def _find_possible_state(self) -> ProvenState | None:
+    async def _find_possible_state(self, is_latest: bool = False) -> ProvenState | None:
         """Returns the current state, or None if it proves that the order has never existed."""
         query = self._make_scope_query(include_orders=False)
-        return await self._queries.fetch_state(query, lambda state: state if self._can_exist(state) else None)
+        return await self._queries.fetch_state(
+            query, lambda state: state if self._can_exist(state) else None, is_latest
+        )
 
     def _make_scope_query(self, include_orders: bool) -> TotalsQuery | AccountQuery:
         """Returns the query of the records within which the order's id is unique."""
@@ -198,7 +234,7 @@ class OrderLookup:
         answer = await self._queries.fetch_current_state(endpoint, timeout_s, self._query, min_height)
         if (order := self._find_order(answer.value, answer.value.list_proven_orders())) is None:
             raise ProofError(f"the proof lacks the order {self._path}")
-        return answer.replace_value(order)
+        return replace(answer.replace_value(order), height=answer.value.height)
 
     async def _try_fetch_record(self, endpoint: str, timeout_s: float) -> Answer[Order | None]:
         """The value None has no proof."""
@@ -233,11 +269,14 @@ class OrderLookup:
         proven: Any
         if order.status == "open":
             try:
-                proven = (await self._fetch_record(endpoint, timeout_s, max(order.height, state.height))).value
+                record = await self._fetch_record(endpoint, timeout_s, max(order.height, state.height))
             except NotFoundError:
-                proven = None
-            if proven is None or proven.order_id != order.order_id:
+                record = None
+            if record is None or (proven := record.value) is None or proven.order_id < order.order_id:
                 raise StaleAnswerError(f"order {order.order_id} is no longer open")
+            if proven.order_id != order.order_id:  # A quote can be replaced within each round trip.
+                order = _describe_open_order(proven, record.height)
+                order.is_verified = proven.is_verified
         else:
             _, events = self._queries.verifier.verify_events(EVENT_PROOF_CODEC.parse_json(body.get("proof")))
             proven = (

@@ -11,6 +11,7 @@ import { normalizeEndpoints } from "../network/endpoints.js";
 import { fetchGenesis } from "../queries/genesis.js";
 import type { Result } from "../requests/outcomes.js";
 import { resolveSettings, type Settings } from "../settings.js";
+import { fetchState } from "../queries/state.js";
 import type { Account } from "../state/results.js";
 import { isAbsent, parseMilliseconds, rejectParameters } from "./arguments.js";
 import { Converter } from "./converter.js";
@@ -97,8 +98,17 @@ export class Context {
     }
   }
 
-  async fetchOwnAccount(): Promise<Account> {
-    const account = this.client.owner && (await this.client.fetchAccount());
+  /** With `isLatest`, it reflects all that has committed anywhere before the call. */
+  async fetchOwnAccount(isLatest = false): Promise<Account> {
+    const { endpoints, owner: key } = this.client;
+    const fetchLatestAccount = (owner: Uint8Array) =>
+      fetchState(
+        endpoints,
+        { type: "account", key: owner, includeOrders: false },
+        (state) => state.findAccount(owner),
+        { isLatest },
+      );
+    const account = key && (await (isLatest ? fetchLatestAccount(key) : this.client.fetchAccount()));
     if (account) return account;
     throw new ccxt.AuthenticationError(
       "furrow: privateKey or walletAddress must belong to an account; a trade key needs both",

@@ -243,7 +243,7 @@ export class furrow extends ExchangeQueries {
       checkBoolean("trigger", trigger);
       const market = await this.findMarket(context, symbol);
       const actions: Action[] = trigger
-        ? (await context.fetchOwnAccount()).triggerOrders
+        ? (await context.fetchOwnAccount(true)).triggerOrders
             .filter((order) => !market || order.market === market.index)
             .map(({ clientOrderId }) => ({ type: "cancel_trigger_order", clientOrderId }))
         : [market?.makeCancelAll() ?? { type: "cancel_all" }];
@@ -274,7 +274,7 @@ export class furrow extends ExchangeQueries {
       const { reduceOnly = true, ...orderParameters } = parseParameters(params);
       if (!reduceOnly) throw new ccxt.InvalidOrder("furrow: closePosition contradicts reduceOnly: false");
       const market = await this.resolveMarket(context, symbol);
-      const [position] = await this.listPositions(context, await context.fetchOwnAccount(), [market]);
+      const [position] = await this.listPositions(context, await context.fetchOwnAccount(true), [market]);
       if (!position?.contracts) throw new ccxt.InvalidOrder(`furrow: the account has no position in ${symbol}`);
       if (position.marginMode === "isolated")
         throw new ccxt.NotSupported(

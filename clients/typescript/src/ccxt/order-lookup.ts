@@ -181,9 +181,13 @@ export function fetchPlacedOrderStatus({ client }: Context, clientOrderId: bigin
 }
 
 /** Returns the latest order with `clientOrderId`, and the index of its market. */
-export async function fetchLatestOrder(context: Context, clientOrderId: bigint): Promise<[ccxt.Order, number]> {
+export async function fetchLatestOrder(
+  context: Context,
+  clientOrderId: bigint,
+  latestAccount?: Account,
+): Promise<[ccxt.Order, number]> {
   const { client, converter, orders: cache } = context;
-  const account = await context.fetchOwnAccount();
+  const account = latestAccount ?? (await context.fetchOwnAccount());
   const loadTrigger = async (order: TriggerOrderInfo, status: string): Promise<[ccxt.Order, number]> => {
     await context.resolveMarket(order.market);
     await loadEarlierFirings(context, account, [order]).catch(ignoreUnavailableHistory);
@@ -198,6 +202,12 @@ export async function fetchLatestOrder(context: Context, clientOrderId: bigint):
     throw error;
   });
   const order = answer instanceof Error ? null : answer;
+  if (order?.status !== "open" && !latestAccount) {
+    // Another client may have just placed a trigger order with this id.
+    const laterAccount = await context.fetchOwnAccount(true);
+    if (laterAccount.lastSequence !== account.lastSequence)
+      return fetchLatestOrder(context, clientOrderId, laterAccount);
+  }
   const record = order?.status === "open" ? null : await findLaterTrigger(client, account, clientOrderId, order);
   if (record && record.status !== "fired")
     return loadTrigger(record.order, record.status === "cancelled" ? "canceled" : "rejected");

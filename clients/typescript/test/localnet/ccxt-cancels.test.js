@@ -5,8 +5,8 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import ccxt from "ccxt";
 import { Client } from "../../dist/index.js";
-import { assertMembers, openExchange, openFundedExchange, options } from "./ccxt-support.js";
-import { endpoints, startProxy } from "./support.js";
+import { assertMembers, openExchange, openFundedAccount, openFundedExchange, options } from "./ccxt-support.js";
+import { endpoints, openClient, startProxy } from "./support.js";
 
 const [SYMBOL, OTHER_SYMBOL] = ["M0/USD:USD", "M1/USD:USD"];
 
@@ -167,4 +167,44 @@ test("an endpoint that is removed from the options gets no further order", async
   [exchange.options.endpoints, submissionCount] = [endpoints, 0];
   await exchange.createLimitBuyOrder(SYMBOL, 1, 900);
   assert.equal(submissionCount, 0);
+});
+
+test("lookups, cancels of trigger orders and closes see a commit that a lagging endpoint lacks", async (context) => {
+  const [{ client, exchange: writer }, maker] = [await openFundedAccount(context), await openFundedExchange(context)];
+  let [savedFrame, isLagging] = [undefined, false];
+  const url = await startProxy(context, (frame, queryUrl) => {
+    if (!queryUrl?.includes("/proofs/accounts/")) return frame;
+    if (!isLagging) return (savedFrame = frame);
+    isLagging = false;
+    return queryUrl.includes("latest=true") ? frame : savedFrame;
+  });
+  const settings = { ...options.settings, maxProofAgeMs: 3_600_000 };
+  const exchange = openExchange(context, {
+    privateKey: writer.privateKey,
+    options: { ...options, settings, endpoints: [url] },
+  });
+  const reader = openClient(context, { ...settings, owner: client.owner, endpoints: [url] });
+  const commitAfterQuery = async (runQuery, commitOrder) => {
+    await runQuery();
+    await commitOrder();
+    isLagging = true;
+  };
+  const fetchBalance = () => exchange.fetchBalance();
+  const placeTrigger = (clientOrderId) => () =>
+    writer.createTriggerOrder(SYMBOL, "market", "buy", 1, undefined, 1500, { clientOrderId });
+
+  await commitAfterQuery(() => reader.fetchAccount(), placeTrigger(1));
+  assert.equal((await reader.fetchOrderStatus(1n))?.status, "waiting");
+  await commitAfterQuery(fetchBalance, placeTrigger(2));
+  assert.equal((await exchange.fetchOrder("2")).status, "open");
+  await commitAfterQuery(fetchBalance, placeTrigger(3));
+  await exchange.cancelAllOrders(undefined, { trigger: true });
+  await assertOpenIdsAfterOrder(exchange, ["9"]);
+
+  const symbol = "M5/USD:USD";
+  await maker.createLimitSellOrder(symbol, 2, 1001);
+  await maker.createLimitBuyOrder(symbol, 2, 999);
+  await writer.createMarketBuyOrder(symbol, 1);
+  await commitAfterQuery(fetchBalance, () => writer.createMarketBuyOrder(symbol, 1));
+  assert.equal((await exchange.closePosition(symbol)).filled, 2);
 });

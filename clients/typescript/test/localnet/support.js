@@ -62,11 +62,12 @@ export async function readEvents(stream, count) {
 
 /**
  * Returns the URL of a proxy of node 0. `changeFrame` returns the server frame to deliver, or null to drop it.
+ * For a query, its second argument is the URL.
  * `acceptFrame` gets each client frame and a function that sends a server frame, and returns whether to forward it.
  */
 export async function startProxy(context, changeFrame, acceptFrame = () => true) {
-  function convertMessage(bytes) {
-    const frame = changeFrame(decodeValue("ServerFrame", new Uint8Array(bytes)));
+  function convertMessage(bytes, url) {
+    const frame = changeFrame(decodeValue("ServerFrame", new Uint8Array(bytes)), url);
     return frame && encodeValue("ServerFrame", frame);
   }
   const server = createServer(async (request, response) => {
@@ -75,7 +76,7 @@ export async function startProxy(context, changeFrame, acceptFrame = () => true)
     const type = upstream.headers.get("content-type");
     response
       .writeHead(upstream.status, { "content-type": type })
-      .end(type.includes("json") ? body : convertMessage(body));
+      .end(type.includes("json") ? body : convertMessage(body, request.url));
   });
   new WebSocketServer({ server }).on("connection", (downstream) => {
     const upstream = new WebSocket(`${endpoints[0]}/v1/ws`, downstream.protocol);
