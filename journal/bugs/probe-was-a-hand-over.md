@@ -12,4 +12,7 @@ so an unsigned probe would do too; the signed one keeps the sizes and costs that
 
 **Test.** `LateLeaderTest.ALeaderThatAnnouncesNothingCollectsNoHandOverToItself`. `LiarsThatHideTheChainFromTheNextLeadersTakeNoTerm` now counts the new message.
 
+The changed message order made seed 25 of `furrow-sim` report that a quorum took an honest leader's term. That validator had resumed from a pause 0.5 s earlier, had missed 13 votes and lacked blocks, so it rightly answered
+no probe. The stable phase had begun before it voted again, against the checker's precondition. The checker now exempts such a validator from that one check until its next vote.
+
 **Cost.** One more peer message, and 64 bytes for each validator.
