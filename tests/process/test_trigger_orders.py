@@ -6,7 +6,7 @@ import time
 import pytest
 
 import furrow
-from localnet import ExitCode, wait_until
+from localnet import ExitCode, Localnet, wait_until
 from python_client_support import create_funded_keys, list_endpoints
 from tools.checker.cluster import Cluster
 from tools.checker.market_data import summarize_market_data
@@ -14,7 +14,13 @@ from tools.checker.proofs import Chain
 from tools.checker.replay import summarize_chain
 
 BRACKET_MARKET, COMMAND_MARKET, LIMIT_MARKET, TRADE_KEY_MARKET, STATUS_MARKET, EXEMPT_MARKET, SHARED_MARKET = range(7)
-LATER_STOP_MARKET = 7
+LATER_STOP_MARKET, REVOKED_KEY_MARKET = 7, 8
+
+
+@pytest.fixture(scope="module")
+def shared_localnet(tmp_path_factory):
+    with Localnet(tmp_path_factory.mktemp("localnet"), market_count=REVOKED_KEY_MARKET + 1) as cluster:
+        yield cluster
 
 
 def publish_price(localnet, client, market, price):
@@ -143,13 +149,10 @@ def test_fired_limit_order_rests_under_its_id_and_one_without_margin_is_rejected
         furrow.attach_exits(market.make_order("buy", "990", "1"))
 
 
-def test_trade_keys_stop_loss_outlasts_an_empty_loss_budget_but_not_a_revocation_and_a_cancel_all(
-    shared_localnet, client, key, unused_keys
-):
-    market, trade_key = client.get_market(TRADE_KEY_MARKET), furrow.generate_key()
-    client.execute_actions(
-        market.make_order("sell", "1000", "1"), market.make_order("buy", "985", "1"), key=unused_keys.pop()
-    )
+def block_stop_loss_by_empty_loss_budget(shared_localnet, client, key, maker_key, market):
+    """Returns the trade key, whose stop-loss waits again at 989.99."""
+    trade_key = furrow.generate_key()
+    client.execute_actions(market.make_order("sell", "1000", "1"), market.make_order("buy", "985", "1"), key=maker_key)
     actions = (
         market.make_order("buy", "1000", "1"),
         furrow.AddTradeKey(trade_key.public_key),
@@ -166,6 +169,24 @@ def test_trade_keys_stop_loss_outlasts_an_empty_loss_budget_but_not_a_revocation
         ("cancelled", "cancel_all"),
     ]
     assert [order.trigger_price for order in client.fetch_account().trigger_orders] == [98_999]
+    return trade_key
+
+
+def test_revoked_trade_keys_stop_loss_outlasts_an_empty_loss_budget_and_closes_the_position(
+    shared_localnet, client, key, unused_keys
+):
+    market = client.get_market(REVOKED_KEY_MARKET)
+    trade_key = block_stop_loss_by_empty_loss_budget(shared_localnet, client, key, unused_keys.pop(), market)
+    client.execute_actions(furrow.RevokeTradeKey(trade_key.public_key)).raise_for_rejection()
+    publish_price(shared_localnet, client, market, "985")
+    assert client.fetch_account().positions == []
+
+
+def test_trade_keys_stop_loss_outlasts_an_empty_loss_budget_but_not_a_revocation_and_a_cancel_all(
+    shared_localnet, client, key, unused_keys
+):
+    market = client.get_market(TRADE_KEY_MARKET)
+    trade_key = block_stop_loss_by_empty_loss_budget(shared_localnet, client, key, unused_keys.pop(), market)
     take_profit = market.make_trigger_order("take_profit", "sell", "1100")
     client.execute_actions(take_profit, key=trade_key.as_trade_key(key.public_key)).raise_for_rejection()
     client.execute_actions(furrow.RevokeTradeKey(trade_key.public_key))
