@@ -412,6 +412,9 @@ TEST_F(ArchiveReportTest, NoChangeReplacesTheLastCompleteArchive) {
 TEST_F(ArchiveReportTest, NoChangeReplacesARestartedArchiveThatMayBeTheLastCompleteOne) {
   reconnect_peer(3);
   EXPECT_TRUE(can_replace_keys({3})) << "archive 2 is complete";
+  send_report(2, {.is_backfilling = true});
+  EXPECT_FALSE(can_replace_keys({3}));
+  EXPECT_TRUE(can_replace_keys({2}));
   reconnect_peer(2);
   EXPECT_FALSE(can_replace_keys({2}));
   EXPECT_FALSE(can_replace_keys({3}));
