@@ -436,6 +436,7 @@ paths:
       summary: A page of an account's fired and cancelled trigger orders, the latest first
       parameters:
         - {name: key, in: path, required: true, schema: {$ref: '#/components/schemas/bytes32'}}
+        - {name: client_order_id, in: query, schema: {$ref: '#/components/schemas/u64'}}
         - {name: market, in: query, schema: {$ref: '#/components/schemas/u16'}}
         - {name: start_ms, in: query, schema: {$ref: '#/components/schemas/u64'}}
         - {name: end_ms, in: query, schema: {$ref: '#/components/schemas/u64'}}

@@ -14,7 +14,8 @@ import { Endpoints } from "./network/endpoints.js";
 import { type Block, fetchAccountKey, fetchBlock } from "./queries/blocks.js";
 import { EpochDownloader } from "./queries/epochs.js";
 import { iterateFills, iterateTrades } from "./queries/history.js";
-import { fetchState } from "./queries/state.js";
+import { findLatestOrder } from "./queries/order-status.js";
+import { fetchAccountProof, fetchState } from "./queries/state.js";
 import * as unverified from "./queries/unverified.js";
 import type { Result } from "./requests/outcomes.js";
 import { Submitter } from "./requests/submitter.js";
@@ -269,17 +270,15 @@ export class Client {
   /** Unverified. The latest waiting, open or closed order with this id, or null. */
   async fetchOrderStatus(clientOrderId: bigint, owner = this.owner): Promise<unverified.OrderStatus | null> {
     unverified.checkInteger("clientOrderId", clientOrderId, 0n, MAX_ID);
-    const findStatus = async (account: Account | null) => {
-      const trigger = account?.triggerOrders.find((order) => order.clientOrderId === clientOrderId);
-      if (account && trigger) return unverified.describeWaitingOrder(account, trigger);
-      return unverified.fetchOrderStatus(this.endpoints, `${formatAccountPath(owner)}/orders/${clientOrderId}`);
-    };
     const account = await this.fetchAccount(owner);
-    const status = await findStatus(account);
-    if (status?.status === "open" || status?.status === "waiting") return status;
-    // Another client may have just placed a trigger order with this id.
-    const latestAccount = await this.fetchAccountProof(checkOwner(owner), true);
-    return latestAccount?.lastSequence === account?.lastSequence ? status : findStatus(latestAccount);
+    if (!account) return null;
+    const latest = await findLatestOrder(
+      clientOrderId,
+      account,
+      () => unverified.fetchOrderStatus(this.endpoints, `${formatAccountPath(owner)}/orders/${clientOrderId}`),
+      async () => (await this.fetchAccountProof(account.owner, true)) ?? account,
+    );
+    return latest.trigger ? unverified.describeWaitingOrder(latest.account, latest.trigger) : latest.status;
   }
 
   /** Unverified. */
@@ -425,8 +424,7 @@ export class Client {
   }
 
   private fetchAccountProof(key: Uint8Array, isLatest: boolean): Promise<Account | null> {
-    const query = { type: "account", key, includeOrders: false } as const;
-    return fetchState(this.endpoints, query, (state) => state.findAccount(key), { isLatest });
+    return fetchAccountProof(this.endpoints, key, isLatest);
   }
 
   private iterateStatement<N extends unverified.StatementName>(

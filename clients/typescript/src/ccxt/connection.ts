@@ -7,11 +7,11 @@ import { hexToBytes } from "../encoding/bytes.js";
 import type { Action } from "../encoding/records.js";
 import type { Market } from "../market.js";
 import { checkResult } from "../market-orders.js";
-import { normalizeEndpoints } from "../network/endpoints.js";
+import { normalizeEndpoints, RETRY_DELAY_MS } from "../network/endpoints.js";
 import { fetchGenesis } from "../queries/genesis.js";
+import { fetchAccountProof } from "../queries/state.js";
 import type { Result } from "../requests/outcomes.js";
 import { resolveSettings, type Settings } from "../settings.js";
-import { fetchState } from "../queries/state.js";
 import type { Account } from "../state/results.js";
 import { isAbsent, parseMilliseconds, rejectParameters } from "./arguments.js";
 import { Converter } from "./converter.js";
@@ -100,15 +100,9 @@ export class Context {
 
   /** With `isLatest`, it reflects all that has committed anywhere before the call. */
   async fetchOwnAccount(isLatest = false): Promise<Account> {
-    const { endpoints, owner: key } = this.client;
-    const fetchLatestAccount = (owner: Uint8Array) =>
-      fetchState(
-        endpoints,
-        { type: "account", key: owner, includeOrders: false },
-        (state) => state.findAccount(owner),
-        { isLatest },
-      );
-    const account = key && (await (isLatest ? fetchLatestAccount(key) : this.client.fetchAccount()));
+    const { endpoints, owner } = this.client;
+    const account =
+      owner && (await (isLatest ? fetchAccountProof(endpoints, owner, true) : this.client.fetchAccount()));
     if (account) return account;
     throw new ccxt.AuthenticationError(
       "furrow: privateKey or walletAddress must belong to an account; a trade key needs both",
@@ -160,6 +154,21 @@ export class ConnectedExchange extends ccxt.Exchange {
     return this.runConnected(async (context) => {
       await this.loadMarkets();
       return runWithContext(context);
+    });
+  }
+
+  /** Like `runCall`, for a read of any number of pages. After a RequestTimeout it continues, and fills the caches. */
+  protected runHistoryCall<T>(runWithContext: (context: Context) => Promise<T>): Promise<T> {
+    return this.runCall((context) => {
+      // The failure of a single query comes first, because it names its cause.
+      const timeoutMs = Math.max(context.timeoutMs, context.client.endpoints.settings.queryTimeoutMs);
+      const delayMs = Math.min(timeoutMs + 2 * RETRY_DELAY_MS, MAX_TIMEOUT_MS);
+      let timer: ReturnType<typeof setTimeout> | undefined;
+      const timeout = new Promise<never>((_, reject) => {
+        const message = `furrow: the history took over the timeout of ${timeoutMs} ms; retry, or narrow the range`;
+        timer = setTimeout(() => reject(new ccxt.RequestTimeout(message)), delayMs);
+      });
+      return Promise.race([runWithContext(context), timeout]).finally(() => clearTimeout(timer));
     });
   }
 

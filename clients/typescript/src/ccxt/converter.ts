@@ -161,7 +161,7 @@ export class Converter {
     const isMaker = fill.maker.account.id === accountId;
     const party = isMaker ? fill.maker : fill.taker;
     const ownFields = {
-      order: String(party.clientOrderId),
+      order: party.orderId === 0n ? undefined : String(party.clientOrderId), // A liquidation has no order.
       takerOrMaker: isMaker ? "maker" : "taker",
       fee: { currency: this.code, cost: this.convertAmount(party.fee) },
     };

@@ -155,6 +155,7 @@ async function fetchEditableOrder(context: Context, clientOrderId: bigint): Prom
     throw error;
   });
   if (order?.status === "open") return order;
+  await context.fetchOwnAccount(true); // Another client may have just placed an order with this id.
   const { orders, triggerOrders } = await fetchOpenOrders(context);
   const hasId = (other: { clientOrderId: bigint }) => other.clientOrderId === clientOrderId;
   if (triggerOrders.some(hasId))

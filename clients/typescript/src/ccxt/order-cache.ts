@@ -34,12 +34,16 @@ export class OrderCache {
   readonly triggerTimesMs = new BoundedMap<bigint, bigint>();
   /** By trigger id, the firing that has armed it again, or null for an order's first trigger id. */
   readonly previousFirings = new BoundedMap<bigint, TriggerRecord | null>();
+  /** The trigger ids whose null in `previousFirings` covers only the retained history. */
+  readonly prunedTriggerIds = new BoundedMap<bigint, true>();
   /** By the id of an ended trigger order, the one that continues it, or null. */
   readonly nextTriggers = new BoundedMap<bigint, TriggerOrderInfo | null>();
   readonly firedTriggerIds = new BoundedMap<bigint, true>();
   /** By the order id of each of `previousFirings` that has a fill. */
   readonly firingNotionals = new BoundedMap<bigint, bigint | null>();
   readonly fillStamps = new StampCache();
+  /** The account's trigger history is read only by client order id. */
+  hasLongTriggerHistory = false;
   /** The running search for the history of open orders. It can outlast the call that has started it. */
   historySearch: Promise<unknown> | undefined;
   /** The running download of all resting orders, which the lookups of concurrent cancels share. */

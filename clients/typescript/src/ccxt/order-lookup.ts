@@ -1,17 +1,25 @@
 /** Finds orders, which the chain keeps in four places: the book, the waiting trigger orders, and the history of each. */
 
 import * as ccxt from "ccxt";
-import type { Client } from "../client.js";
 import { bytesToHex } from "../encoding/bytes.js";
 import type { TriggerOrderInfo } from "../encoding/records.js";
 import { HistoryUnavailableError, UnavailableError } from "../errors.js";
 import { fetchJson, formatUrl, type Parameters } from "../network/http.js";
+import { findLatestOrder } from "../queries/order-status.js";
 import { fetchOpenOrder } from "../queries/state.js";
-import { fetchOrderStatus, type OrderStatus, type TriggerRecord } from "../queries/unverified.js";
+import { fetchOrderStatus, type OrderStatus } from "../queries/unverified.js";
 import type { Account, Order } from "../state/results.js";
+import { fetchConfirmedStatus } from "./confirmed-status.js";
 import type { Context } from "./connection.js";
+import type { EarlierFills } from "./converter.js";
 import type { OrderCache } from "./order-cache.js";
-import { addEarlierFills, convertTrigger, listEarlierFirings, loadEarlierFirings } from "./trigger-firings.js";
+import {
+  addEarlierFills,
+  convertTrigger,
+  iterateTriggerRecords,
+  listEarlierFirings,
+  loadEarlierFirings,
+} from "./trigger-firings.js";
 
 const CREATIONS_SHAPE = {
   orders: [{ orderId: "u64", createdTimeMs: "u64", trigger: "TriggerOrderInfo?" }],
@@ -181,75 +189,49 @@ export function fetchPlacedOrderStatus({ client }: Context, clientOrderId: bigin
 }
 
 /** Returns the latest order with `clientOrderId`, and the index of its market. */
-export async function fetchLatestOrder(
-  context: Context,
-  clientOrderId: bigint,
-  latestAccount?: Account,
-): Promise<[ccxt.Order, number]> {
+export async function fetchLatestOrder(context: Context, clientOrderId: bigint): Promise<[ccxt.Order, number]> {
   const { client, converter, orders: cache } = context;
-  const account = latestAccount ?? (await context.fetchOwnAccount());
-  const loadTrigger = async (order: TriggerOrderInfo, status: string): Promise<[ccxt.Order, number]> => {
+  const firstAccount = await context.fetchOwnAccount();
+  const {
+    account,
+    trigger: waitingTrigger,
+    status,
+  } = await findLatestOrder(
+    clientOrderId,
+    firstAccount,
+    () => fetchConfirmedStatus(client.endpoints, firstAccount.owner, clientOrderId),
+    () => context.fetchOwnAccount(true),
+  );
+  const loadTrigger = async (
+    order: TriggerOrderInfo,
+    name: string,
+    fills?: EarlierFills | null,
+  ): Promise<[ccxt.Order, number]> => {
     await context.resolveMarket(order.market);
     await loadEarlierFirings(context, account, [order]).catch(ignoreUnavailableHistory);
-    return [convertTrigger(context, order, status), order.market];
+    return [convertTrigger(context, order, name, fills), order.market];
   };
-  const waitingTrigger = account.triggerOrders.find((order) => order.clientOrderId === clientOrderId);
   if (waitingTrigger) return loadTrigger(waitingTrigger, "open");
+  if (!status) throw new ccxt.OrderNotFound(`furrow: the account has no order ${clientOrderId}`);
 
-  // A node that has pruned cannot deny an order, but its retained blocks can have a trigger order with this id.
-  const answer = await fetchPlacedOrderStatus(context, clientOrderId).catch((error: unknown) => {
-    if (error instanceof HistoryUnavailableError) return error;
-    throw error;
-  });
-  const order = answer instanceof Error ? null : answer;
-  if (order?.status !== "open" && !latestAccount) {
-    // Another client may have just placed a trigger order with this id.
-    const laterAccount = await context.fetchOwnAccount(true);
-    if (laterAccount.lastSequence !== account.lastSequence)
-      return fetchLatestOrder(context, clientOrderId, laterAccount);
+  // The totals of a closed order include its earlier firings.
+  const { orderId, market, closedTimeMs, filledQuantity: quantity, filledNotional: notional } = status;
+  if (orderId === 0n) {
+    const [name, fills] = [
+      status.cancelReason ? "canceled" : "rejected",
+      quantity === null ? null : { quantity, notional },
+    ];
+    const range = { startMs: closedTimeMs ?? 0n, endMs: (closedTimeMs ?? 0n) + 1n };
+    for await (const { order, height } of iterateTriggerRecords(context, account, clientOrderId, range))
+      if (height === status.closedHeight) return loadTrigger(order, name, fills);
+    throw new UnavailableError(`the trigger history lacks order ${clientOrderId} at height ${status.closedHeight}`);
   }
-  const record = order?.status === "open" ? null : await findLaterTrigger(client, account, clientOrderId, order);
-  if (record && record.status !== "fired")
-    return loadTrigger(record.order, record.status === "cancelled" ? "canceled" : "rejected");
-  const latestOrder = record?.orderId && !order ? await client.fetchOrderStatusById(record.orderId) : order;
-  if (!latestOrder)
-    throw answer instanceof Error
-      ? answer
-      : new ccxt.OrderNotFound(`furrow: the account has no order ${clientOrderId}`);
-
-  const { orderId, market, closedTimeMs } = latestOrder;
   await context.resolveMarket(market);
   await loadOrderTimes(context, account, [orderId], Number(closedTimeMs ?? Infinity)).catch(ignoreUnavailableHistory);
-  const trigger = record?.orderId === orderId ? record.order : cache.orderTriggers.get(orderId);
-  if (trigger) await loadEarlierFirings(context, account, [trigger]);
-  // By its client order id, a closed order's totals can already include the earlier firings.
-  const hasEarlierFirings = trigger && listEarlierFirings(cache, trigger)?.length;
-  const lastFiring = hasEarlierFirings ? await client.fetchOrderStatusById(orderId) : null;
-  const fields = { ...(lastFiring ?? latestOrder), createdTimeMs: cache.orderTimesMs.get(orderId) };
+  const trigger = cache.orderTriggers.get(orderId);
+  const isReduceOnly = status.isReduceOnly ?? trigger?.isReduceOnly;
+  const fields = { ...status, trigger, isReduceOnly, createdTimeMs: cache.orderTimesMs.get(orderId) };
+  if (!trigger || status.status !== "open") return [converter.convertOrder(fields), market];
+  await loadEarlierFirings(context, account, [trigger]);
   return [converter.convertOrder(addEarlierFills(cache, fields, trigger)), market];
-}
-
-/** Returns the latest ended trigger order with `clientOrderId`, unless `closedOrder` has ended after it. */
-async function findLaterTrigger(
-  client: Client,
-  account: Account,
-  clientOrderId: bigint,
-  closedOrder: OrderStatus | null,
-): Promise<TriggerRecord | null> {
-  for await (const record of client.iterateTriggerHistory({ startMs: closedOrder?.closedTimeMs ?? 0 })) {
-    if (record.order.clientOrderId !== clientOrderId) continue;
-    const closedHeight = closedOrder?.closedHeight ?? 0n;
-    if (record.height !== closedHeight || record.status === "fired")
-      return record.height >= closedHeight ? record : null;
-    // Both have ended in one block, and the account's sequence numbers tell in which order.
-    const isReused = (await client.fetchBlock(closedHeight))?.events.some(
-      (event) =>
-        event.type === "order_placed" &&
-        event.account.id === account.id &&
-        event.clientOrderId === clientOrderId &&
-        event.account.sequence > record.sequence,
-    );
-    return isReused ? null : record;
-  }
-  return null;
 }

@@ -117,7 +117,7 @@ export class ExchangeQueries extends ConnectedExchange {
     limit?: ccxt.Int,
     params?: RangeParameters,
   ): Promise<ccxt.Trade[]> {
-    return this.runCall(async (context) => {
+    return this.runHistoryCall(async (context) => {
       const [range, { endpoints }] = [parseRowRange(since, limit, params), context.client];
       const history = await fetchTradeHistory(endpoints, (await this.resolveMarket(context, symbol)).index);
       return new FillReader(endpoints, history, null, ({ events, timeMs }) =>
@@ -132,7 +132,7 @@ export class ExchangeQueries extends ConnectedExchange {
     limit?: ccxt.Int,
     params?: RangeParameters,
   ): Promise<ccxt.Trade[]> {
-    return this.runCall(async (context) => {
+    return this.runHistoryCall(async (context) => {
       const [range, market] = [parseRowRange(since, limit, params), await this.findMarket(context, symbol)];
       const account = await context.fetchOwnAccount();
       return new FillReader(
@@ -205,7 +205,7 @@ export class ExchangeQueries extends ConnectedExchange {
     symbol?: ccxt.Str,
     params?: OrderIdParameters & TriggerParameters,
   ): Promise<ccxt.Order> {
-    return this.runCall(async (context) => {
+    return this.runHistoryCall(async (context) => {
       const { trigger, ...idParameters } = parseParameters(params);
       checkBoolean("trigger", trigger);
       const [clientOrderId, market] = [selectOrderId(id, idParameters), await this.findMarket(context, symbol)];
@@ -223,19 +223,24 @@ export class ExchangeQueries extends ConnectedExchange {
     limit?: ccxt.Int,
     params?: RangeParameters,
   ): Promise<ccxt.Order[]> {
-    return this.runCall(async (context) => {
+    return this.runHistoryCall(async (context) => {
       const [range, market] = [parseRowRange(since, limit, params), await this.findMarket(context, symbol)];
       const account = await context.fetchOwnAccount();
       const orders = await this.selectOrders(context, market, range, undefined);
       if (range.since !== undefined || range.until !== Infinity) return orders;
-      // A row has the trigger order that has placed it, or the waiting one that continues it.
-      const listedIds = new Set(
-        orders.map(
-          ({ info }) => ((info as { trigger?: ccxt.Dict }).trigger ?? (info as ccxt.Dict)).triggerId as unknown,
-        ),
-      );
+      // A row has the trigger order that has placed it, or the waiting one that continues it. It is newer than `account`.
+      const lastTriggerIds = new Map<string | undefined, bigint>();
+      for (const { id, info } of orders) {
+        const { triggerId } = (info as { trigger?: ccxt.Dict }).trigger ?? (info as ccxt.Dict);
+        if (typeof triggerId !== "string") continue;
+        let lastId = BigInt(triggerId);
+        for (let next; (next = context.orders.nextTriggers.get(lastId));) lastId = next.triggerId;
+        lastTriggerIds.set(id, lastId);
+      }
       const waitingOrders = account.triggerOrders.filter(
-        (order) => (!market || order.market === market.index) && !listedIds.has(String(order.triggerId)),
+        (order) =>
+          (!market || order.market === market.index) &&
+          order.triggerId > (lastTriggerIds.get(String(order.clientOrderId)) ?? -1n),
       );
       await loadEarlierFirings(context, account, waitingOrders);
       return [...orders, ...waitingOrders.map((order) => convertTrigger(context, order, "open"))];
@@ -248,7 +253,7 @@ export class ExchangeQueries extends ConnectedExchange {
     limit?: ccxt.Int,
     params?: RangeParameters,
   ): Promise<ccxt.Order[]> {
-    return this.runCall(async (context) => {
+    return this.runHistoryCall(async (context) => {
       const [range, market] = [parseRowRange(since, limit, params), await this.findMarket(context, symbol)];
       await context.fetchOwnAccount();
       return this.selectOrders(context, market, range, "filled");
@@ -261,7 +266,7 @@ export class ExchangeQueries extends ConnectedExchange {
     limit?: ccxt.Int,
     params?: RangeParameters,
   ): Promise<ccxt.LedgerEntry[]> {
-    return this.runCall(async (context) => {
+    return this.runHistoryCall(async (context) => {
       const [range, { client, converter }] = [parseRowRange(since, limit, params), context];
       if (!isAbsent(code)) converter.checkCurrency(code);
       await context.fetchOwnAccount();
@@ -277,7 +282,7 @@ export class ExchangeQueries extends ConnectedExchange {
     limit?: ccxt.Int,
     params?: RangeParameters,
   ): Promise<ccxt.FundingHistory[]> {
-    return this.runCall(async (context) => {
+    return this.runHistoryCall(async (context) => {
       const [range, market] = [parseRowRange(since, limit, params), await this.findMarket(context, symbol)];
       await context.fetchOwnAccount();
       return selectStatementRows(range, (times) =>

@@ -1,9 +1,10 @@
 /** Joins the firings of a reduce-only trigger order, which the chain arms again with a new trigger id for its remainder. */
 
 import type * as ccxt from "ccxt";
+import { bytesToHex } from "../encoding/bytes.js";
 import type { TriggerOrderInfo } from "../encoding/records.js";
 import { HistoryUnavailableError } from "../errors.js";
-import type { OrderRecord, TriggerRecord } from "../queries/unverified.js";
+import { iterateStatement, type OrderRecord, type TimeRange, type TriggerRecord } from "../queries/unverified.js";
 import type { Account } from "../state/results.js";
 import type { Context } from "./connection.js";
 import type { EarlierFills, OrderFields } from "./converter.js";
@@ -11,6 +12,10 @@ import type { OrderCache } from "./order-cache.js";
 
 /** As `kUnpaidDistanceDivisor` in src/exchange/trigger_firing.cpp. */
 const UNPAID_RETRY_DISTANCE_DIVISOR = 200;
+/** One scan of a history up to this length serves all trigger orders. A longer one needs a query for each. */
+const MAX_SHARED_SCAN_RECORD_COUNT = 1000;
+const RECORDS_PER_PAGE = 250;
+const MAX_CONCURRENT_SCANS = 16;
 
 /**
  * No event links the two. The chain keeps the terms, and usually sets the trigger price one tick beyond the mark price.
@@ -28,7 +33,8 @@ async function isRearmedAs({ client }: Context, record: TriggerRecord, next: Tri
   const isUnpaidRetry = distance === 1 + Math.floor(markPrice / UNPAID_RETRY_DISTANCE_DIVISOR);
   const isPlacedAt = async (height: bigint) =>
     (await client.fetchBlock(height))?.events.some(
-      (event) => event.type === "trigger_order_placed" && event.order.triggerId === next.triggerId,
+      (event) =>
+        event.type === "trigger_order_placed" && event.actionIndex === null && event.order.triggerId === next.triggerId,
     ) ?? false;
   if ((next.triggerPrice === order.triggerPrice || isUnpaidRetry) && (await isPlacedAt(record.height))) return true;
   // An order that has rested is armed again in the block in which the loss budget cancels it.
@@ -54,12 +60,42 @@ async function loadFills({ client, orders: cache }: Context, record: TriggerReco
   return { ...record, filledQuantity: status?.filledQuantity ?? filledQuantity };
 }
 
-/** Reads the trigger history from the latest record until `isComplete`, and caches the links between firings. */
-async function scanTriggerHistory(context: Context, account: Account, isComplete: () => boolean): Promise<void> {
-  const { client, orders: cache } = context;
-  const laterTriggers = new Map(account.triggerOrders.map((order) => [order.clientOrderId, order]));
+/** Yields the ended trigger orders with `clientOrderId`, or else all, from the latest. */
+export function iterateTriggerRecords(
+  { client }: Context,
+  account: Account,
+  clientOrderId?: bigint,
+  range: TimeRange = {},
+) {
+  const parameters = { client_order_id: clientOrderId, limit: RECORDS_PER_PAGE };
+  return iterateStatement(
+    client.endpoints,
+    `/v1/accounts/${bytesToHex(account.owner)}`,
+    "trigger-history",
+    null,
+    range,
+    parameters,
+  );
+}
+
+/**
+ * Reads the trigger history from the latest record until `isComplete`, and caches the links between firings. Without
+ * `clientOrderId` it can end early, and then sets `hasLongTriggerHistory`.
+ */
+async function scanTriggerHistory(
+  context: Context,
+  account: Account,
+  isComplete: () => boolean,
+  clientOrderId?: bigint,
+): Promise<void> {
+  const cache = context.orders;
+  const waitingTriggers = account.triggerOrders.filter(
+    (order) => order.clientOrderId === (clientOrderId ?? order.clientOrderId),
+  );
+  const laterTriggers = new Map(waitingTriggers.map((order) => [order.clientOrderId, order]));
+  let [recordCount, isPruned] = [0, false];
   try {
-    for await (const record of client.iterateTriggerHistory()) {
+    for await (const record of iterateTriggerRecords(context, account, clientOrderId)) {
       const { order, orderId } = record;
       if (record.status === "fired") cache.firedTriggerIds.set(order.triggerId, true);
       const later = laterTriggers.get(order.clientOrderId);
@@ -76,22 +112,45 @@ async function scanTriggerHistory(context: Context, account: Account, isComplete
         cache.nextTriggers.set(order.triggerId, null);
       laterTriggers.set(order.clientOrderId, order);
       if (isComplete()) return;
+      if (clientOrderId === undefined && ++recordCount >= MAX_SHARED_SCAN_RECORD_COUNT) {
+        cache.hasLongTriggerHistory = true;
+        return;
+      }
     }
   } catch (error) {
     if (!(error instanceof HistoryUnavailableError)) throw error;
+    isPruned = true;
   }
-  for (const { triggerId } of laterTriggers.values())
-    if (!cache.previousFirings.has(triggerId)) cache.previousFirings.set(triggerId, null);
+  for (const { triggerId, isReduceOnly } of laterTriggers.values()) {
+    if (cache.previousFirings.has(triggerId)) continue;
+    cache.previousFirings.set(triggerId, null);
+    if (isPruned && isReduceOnly) cache.prunedTriggerIds.set(triggerId, true);
+  }
+}
+
+/** Scans the history of `triggers` until each `isComplete`. */
+async function loadFirings(
+  context: Context,
+  account: Account,
+  triggers: TriggerOrderInfo[],
+  isComplete: (trigger: TriggerOrderInfo) => boolean,
+): Promise<void> {
+  const cache = context.orders;
+  let unknownTriggers = triggers;
+  const areAllComplete = () =>
+    (unknownTriggers = unknownTriggers.filter((trigger) => !isComplete(trigger))).length === 0;
+  if (!cache.hasLongTriggerHistory && !areAllComplete()) await scanTriggerHistory(context, account, areAllComplete);
+  if (!cache.hasLongTriggerHistory || areAllComplete()) return;
+  const scanRemainingTriggers = async () => {
+    for (let trigger; (trigger = unknownTriggers.pop());)
+      await scanTriggerHistory(context, account, isComplete.bind(null, trigger), trigger.clientOrderId);
+  };
+  await Promise.all(Array.from({ length: MAX_CONCURRENT_SCANS }, scanRemainingTriggers));
 }
 
 /** Caches the firings before each of `triggers`, which must have ended or be waiting in `account`. */
-export async function loadEarlierFirings(context: Context, account: Account, triggers: TriggerOrderInfo[]) {
-  let unknownTriggers = triggers;
-  const isComplete = () => {
-    unknownTriggers = unknownTriggers.filter((trigger) => !listEarlierFirings(context.orders, trigger));
-    return unknownTriggers.length === 0;
-  };
-  if (!isComplete()) await scanTriggerHistory(context, account, isComplete);
+export function loadEarlierFirings(context: Context, account: Account, triggers: TriggerOrderInfo[]): Promise<void> {
+  return loadFirings(context, account, triggers, (trigger) => listEarlierFirings(context.orders, trigger) !== null);
 }
 
 function sumEarlierFills(cache: OrderCache, trigger: TriggerOrderInfo): EarlierFills | null {
@@ -106,12 +165,22 @@ function sumEarlierFills(cache: OrderCache, trigger: TriggerOrderInfo): EarlierF
   return fills;
 }
 
-/** Converts a trigger order that has not fired, with the cached fills and time of its earlier firings. */
-export function convertTrigger(context: Context, trigger: TriggerOrderInfo, status: string): ccxt.Order {
+/** Converts a trigger order that has not fired, with the cached time of its earlier firings, and by default their fills. */
+export function convertTrigger(
+  context: Context,
+  trigger: TriggerOrderInfo,
+  status: string,
+  fills?: EarlierFills | null,
+): ccxt.Order {
   const { converter, orders: cache } = context;
   const { triggerId } = listEarlierFirings(cache, trigger)?.at(-1)?.order ?? trigger;
-  const timeMs = cache.triggerTimesMs.get(triggerId);
-  return converter.convertTriggerOrder(trigger, status, timeMs, sumEarlierFills(cache, trigger));
+  const cachedFills = cache.prunedTriggerIds.has(triggerId) ? null : sumEarlierFills(cache, trigger);
+  return converter.convertTriggerOrder(
+    trigger,
+    status,
+    cache.triggerTimesMs.get(triggerId),
+    fills === undefined ? cachedFills : fills,
+  );
 }
 
 /** Returns the order that `trigger` has placed, with the cached fills of its earlier firings. */
@@ -154,7 +223,10 @@ export async function convertFiredOrder(
     return hasLaterRow || cache.nextTriggers.has(last.triggerId) || isWaiting(last) === true;
   };
   if (!isComplete()) account = await context.fetchOwnAccount();
-  if (account && !isComplete()) await scanTriggerHistory(context, account, isComplete);
+  // An account from before the order's end lacks the trigger order that continues it.
+  if (account && (account.height < order.createdHeight || account.timeMs < (order.closedTimeMs ?? 0n)))
+    account = await context.fetchOwnAccount(true);
+  if (account) await loadFirings(context, account, [trigger], isComplete);
 
   const { last, hasLaterRow } = findLastTrigger();
   if (hasLaterRow) return [];

@@ -15,7 +15,7 @@ import { createChildController } from "../network/abort.js";
 import type { Endpoints } from "../network/endpoints.js";
 import { chunkListeners, fetchBytes, formatUrl, type Parameters } from "../network/http.js";
 import { ProvenState } from "../state/proven-state.js";
-import type { Order } from "../state/results.js";
+import type { Account, Order } from "../state/results.js";
 import { allowNotFound } from "./unverified.js";
 
 const MAX_PART_COUNT = 8192;
@@ -51,12 +51,28 @@ function makeStateParameters(endpoints: Endpoints, isLatest: boolean) {
 
 /** Returns a proven resting order. Null is one endpoint's unverified `not_found`. */
 export function fetchOpenOrder(endpoints: Endpoints, key: Uint8Array, clientOrderId: bigint): Promise<Order | null> {
-  const query = { type: "client_order", key, clientOrderId } as const;
-  const parameters = makeStateParameters(endpoints, false);
-  return endpoints.runHedged(async (url, signal) => {
-    const state = await allowNotFound(fetchStateFrom(endpoints, url, query, parameters, signal));
-    return state?.readOpenOrder(key, clientOrderId) ?? null;
-  });
+  return endpoints.runHedged((url, signal) => fetchOpenOrderFrom(endpoints, url, key, clientOrderId, signal));
+}
+
+export async function fetchOpenOrderFrom(
+  endpoints: Endpoints,
+  url: string,
+  key: Uint8Array,
+  clientOrderId: bigint,
+  signal: AbortSignal,
+): Promise<Order | null> {
+  const [query, parameters] = [
+    { type: "client_order", key, clientOrderId } as const,
+    makeStateParameters(endpoints, false),
+  ];
+  const state = await allowNotFound(fetchStateFrom(endpoints, url, query, parameters, signal));
+  return state?.readOpenOrder(key, clientOrderId) ?? null;
+}
+
+/** With `isLatest`, a correct endpoint's account reflects all that has committed anywhere before the call. */
+export function fetchAccountProof(endpoints: Endpoints, key: Uint8Array, isLatest: boolean): Promise<Account | null> {
+  const query = { type: "account", key, includeOrders: false } as const;
+  return fetchState(endpoints, query, (state) => state.findAccount(key), { isLatest });
 }
 
 /** Fetches and verifies all parts of one endpoint's proof. */

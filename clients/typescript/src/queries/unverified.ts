@@ -221,10 +221,17 @@ export function describeWaitingOrder(
 }
 
 export function fetchOrderStatus(endpoints: Endpoints, path: string): Promise<OrderStatus | null> {
+  return endpoints.runHedged((url, signal) => fetchOrderStatusFrom(endpoints, url, path, signal));
+}
+
+export function fetchOrderStatusFrom(
+  endpoints: Endpoints,
+  url: string,
+  path: string,
+  signal: AbortSignal,
+): Promise<OrderStatus | null> {
   const parameters = { min_height: endpoints.verifier.head.height };
-  return endpoints.runHedged((url, signal) =>
-    allowNotFound(fetchJson(ORDER_STATUS_SHAPE, formatUrl(url, path, parameters), signal)),
-  );
+  return allowNotFound(fetchJson(ORDER_STATUS_SHAPE, formatUrl(url, path, parameters), signal));
 }
 
 export async function* iterateStatement<N extends StatementName>(
@@ -233,10 +240,11 @@ export async function* iterateStatement<N extends StatementName>(
   name: N,
   market: number | null,
   range: TimeRange,
+  furtherParameters: Parameters = {},
 ): AsyncGenerator<StatementRow<N>, void> {
   const { member, row } = STATEMENTS[name];
   const shape = { [member]: [row], nextCursor: "string?" } as const;
-  const filters = { market: market ?? undefined, ...formatRange(range) };
+  const filters = { market: market ?? undefined, ...formatRange(range), ...furtherParameters };
   let cursor: string | undefined;
   for (;;) {
     const parameters = { ...filters, cursor, min_height: endpoints.verifier.head.height };

@@ -2,8 +2,10 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { checkResult, Key } from "../../dist/index.js";
-import { assertMembers, openExchange, openFundedAccount, openFundedExchange } from "./ccxt-support.js";
+import ccxt from "ccxt";
+import { Converter } from "../../dist/ccxt/converter.js";
+import { checkResult, Client, Key } from "../../dist/index.js";
+import { assertMembers, openExchange, openFundedAccount, openFundedExchange, options } from "./ccxt-support.js";
 import { endpoints, openClient, readLocalnetFile } from "./support.js";
 
 async function publishPrice(context, market, price) {
@@ -45,6 +47,7 @@ test("a stop-loss that is armed again is one order with all its fills", async (c
   assertMembers(await trader.fetchOrder("7"), { timestamp });
   await fireStop(995, 0.25, { status: "open", filled: 0.75, remaining: 0.25, cost: 745.75 });
   await fireStop(993, 0.25, { status: "closed", filled: 1, remaining: 0, cost: 993.5 });
+  assertMembers(await trader.fetchOrder("7"), { triggerPrice: 994.99, reduceOnly: true });
 
   await trader.createTriggerOrder(symbol, "market", "buy", 2, undefined, 1100, { clientOrderId: 7 });
   assertMembers(await trader.fetchOrder("7"), { status: "open", amount: 2, filled: 0 });
@@ -119,7 +122,113 @@ test("a reduce-only order reports the quantity that rests", async (context) => {
   const { trader } = await openPosition(context, symbol);
   const order = await trader.createLimitSellOrder(symbol, 5, 1010, { reduceOnly: true });
   for (const view of [order, await trader.fetchOrder(order.id)])
-    assertMembers(view, { status: "open", amount: 1, remaining: 1 });
+    assertMembers(view, { status: "open", amount: 1, remaining: 1, reduceOnly: true });
+});
+
+test("a fill without an order, such as a liquidation, has no order id", async (context) => {
+  const { client, exchange } = await openFundedAccount(context);
+  const [maker, taker] = [1n, 0n].map((orderId, id) => ({ account: { id }, orderId, clientOrderId: 0n, fee: 0n }));
+  const fill = { tradeId: 1n, kind: "liquidation", market: 0, takerSide: "sell", price: 1, quantity: 1n, maker, taker };
+  const converter = new Converter(exchange, client, "USD");
+  assert.deepEqual(
+    [0, 1].map((accountId) => converter.convertTrade(fill, 1n, accountId).order),
+    ["0", undefined],
+  );
+});
+
+test("one false endpoint changes no order's status", async (context) => {
+  const symbol = "M1/USD:USD";
+  const [maker, trader] = [await openFundedExchange(context), await openFundedExchange(context)];
+  await maker.createLimitSellOrder(symbol, 1, 1000);
+  await trader.createMarketBuyOrder(symbol, 1, { clientOrderId: 1 });
+  await trader.createLimitBuyOrder(symbol, 1, 900, { clientOrderId: 2 });
+  const [fetchOriginal, { mock }] = [fetch, context.mock.method(globalThis, "fetch")];
+  const closing = { status: "filled", filled_quantity: 5000, resting_quantity: 0 };
+  for (const falsifyStatus of [
+    () => Response.json({ code: "not_found", message: "" }, { status: 404 }),
+    (status) => Response.json({ ...status, ...closing }),
+    (status) => Response.json({ ...status, status: "open", filled_quantity: 1, resting_quantity: 1 }),
+  ]) {
+    mock.mockImplementation(async (url, init) => {
+      const response = await fetchOriginal(url, init);
+      const isStatus = url.startsWith(`${endpoints[0]}/v1/accounts/`) && url.includes("/orders/");
+      return isStatus ? falsifyStatus(await response.json()) : response;
+    });
+    const fetchOrder = (id) => openExchange(context, { privateKey: trader.privateKey }).fetchOrder(id);
+    assertMembers(await fetchOrder("1"), { status: "closed", filled: 1 });
+    assertMembers(await fetchOrder("2"), { status: "open", filled: 0, remaining: 1 });
+    await assert.rejects(fetchOrder("3"), ccxt.OrderNotFound);
+  }
+  const single = { privateKey: trader.privateKey, options: { ...options, endpoints: [endpoints[1]] } };
+  assertMembers((await openExchange(context, single).fetchOrder("1")).info, { status: "filled", isConfirmed: false });
+  await assert.rejects(openExchange(context, single).fetchOrder("3"), ccxt.OrderNotFound);
+});
+
+test("no lookup reads a long trigger history to its end, and each has a timeout", async (context) => {
+  const symbol = "M5/USD:USD";
+  const [maker, { client, exchange }] = [await openFundedExchange(context), await openFundedAccount(context)];
+  await maker.createLimitSellOrder(symbol, 1, 1000);
+  await exchange.createMarketBuyOrder(symbol, 1);
+  const endedCount = 1536;
+  for (let count = 0; count < endedCount; count += 128) {
+    const stops = Array.from({ length: 128 }, () => client.getMarket(5).makeTriggerOrder("stop_loss", "sell", "900"));
+    const actions = stops.flatMap((stop) => [
+      stop,
+      { type: "cancel_trigger_order", clientOrderId: stop.clientOrderId },
+    ]);
+    checkResult(await client.executeActions(...actions));
+  }
+  await exchange.createOrder(symbol, "market", "sell", 1, undefined, { stopLossPrice: 998, clientOrderId: 7 });
+  await maker.createLimitBuyOrder(symbol, 0.5, 995);
+  await publishPrice(context, 5, 997);
+  while ((await exchange.fetchPositions())[0].contracts !== 0.5) await exchange.sleep(50);
+
+  const [fetchOriginal, triggerIds] = [fetch, new Set()];
+  const { mock } = context.mock.method(globalThis, "fetch", async (url, init) => {
+    const response = await fetchOriginal(url, init);
+    if (url.includes("/trigger-history"))
+      for (const { order } of (await response.clone().json()).trigger_orders ?? []) triggerIds.add(order.trigger_id);
+    return response;
+  });
+  const restart = () => openExchange(context, { privateKey: exchange.privateKey });
+  for (const order of [await restart().fetchOrder("7"), (await restart().fetchOrders(symbol)).at(-1)])
+    assertMembers(order, { id: "7", status: "open", filled: 0.5 });
+  await assert.rejects(restart().fetchOrder("8"), ccxt.OrderNotFound);
+  assert.ok(triggerIds.size < endedCount, `${triggerIds.size} records were read`);
+
+  let pageCount = 0;
+  mock.mockImplementation(async (url, init) => {
+    if (!url.includes("/order-history")) return fetchOriginal(url, init);
+    await exchange.sleep(10);
+    return Response.json({ orders: [], next_cursor: String(++pageCount) });
+  });
+  exchange.timeout = 2000;
+  await assert.rejects(exchange.fetchClosedOrders(symbol), ccxt.NetworkError);
+});
+
+test("a stop-loss that fires or ends during fetchOrders is listed once", async (context) => {
+  const symbol = "M6/USD:USD";
+  const { maker, trader } = await openPosition(context, symbol);
+  await trader.createOrder(symbol, "market", "sell", 1, undefined, { stopLossPrice: 998, clientOrderId: 7 });
+  const fireStop = async (price, remaining) => {
+    await maker.createLimitBuyOrder(symbol, remaining, price - 2);
+    await publishPrice(context, 6, price);
+    while (((await trader.fetchPositions())[0]?.contracts ?? 0) !== remaining) await trader.sleep(50);
+  };
+  const { iterateOrderHistory } = Client.prototype;
+  const { mock } = context.mock.method(Client.prototype, "iterateOrderHistory", async function* (range) {
+    await fireStop(997, 0.5);
+    await fireStop(995, 0.25);
+    yield* iterateOrderHistory.call(this, range);
+  });
+  const listStatuses = async () =>
+    (await trader.fetchOrders(symbol)).filter(({ id }) => id === "7").map(({ status }) => status);
+  assert.deepEqual(await listStatuses(), ["open"]);
+  mock.mockImplementation(async function* (range) {
+    await trader.cancelOrder("7");
+    yield* iterateOrderHistory.call(this, range);
+  });
+  assert.deepEqual(await listStatuses(), ["canceled"]);
 });
 
 /** Returns a new instance of an account with one open order. `interceptHistory` precedes each order history query. */

@@ -32,6 +32,10 @@ test("retained trades and orders are served, and a pruned range is refused with 
   assertMembers(await taker.fetchTicker(SYMBOL), { markPrice: 1000, baseVolume: undefined });
 
   const { id } = await taker.createStopLossOrder(SYMBOL, "market", "sell", 1, undefined, 950);
+  // Only the instance that has placed it knows that the pruned blocks have none of its firings.
+  assertMembers(await taker.fetchOrder(id), { status: "open", filled: 0 });
+  const restarted = openExchange(context, { privateKey: taker.privateKey });
+  assertMembers(await restarted.fetchOrder(id), { status: "open", filled: undefined, remaining: 1 });
   await taker.cancelOrder(id, SYMBOL);
   assertMembers(await taker.fetchOrder(id, SYMBOL), { status: "canceled" });
   await assert.rejects(taker.editOrder(id, SYMBOL, "limit", "sell", 1, 950), ccxt.OrderNotFound);

@@ -16,6 +16,11 @@ struct AccountHistoryParameters {
   FURROW_RECORD(AccountHistoryParameters, key, market, start_ms, end_ms, cursor, limit)
 };
 
+struct TriggerHistoryParameters : AccountHistoryParameters {
+  std::optional<exchange::ClientOrderId> client_order_id;
+  FURROW_RECORD(TriggerHistoryParameters, key, market, start_ms, end_ms, cursor, limit, client_order_id)
+};
+
 // The position of the latest row that a page may have. `index` orders the rows of one block.
 struct HistoryCursor {
   Height height;
@@ -99,7 +104,7 @@ class AccountHistory {
 [[nodiscard]] QueryResult list_funding_payments(const QuerySource& source, exchange::AccountId account,
                                                 const AccountHistoryParameters& parameters);
 [[nodiscard]] QueryResult list_trigger_history(const QuerySource& source, exchange::AccountId account,
-                                               const AccountHistoryParameters& parameters);
+                                               const TriggerHistoryParameters& parameters);
 [[nodiscard]] QueryResult list_order_history(const QuerySource& source, exchange::AccountId account,
                                              const AccountHistoryParameters& parameters);
 

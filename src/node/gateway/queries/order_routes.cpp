@@ -88,7 +88,7 @@ void add_order_routes(const QueryRouter& router) {
   router.add_state_route("/v1/accounts/{key}/order-history",
                          resolve_account<AccountHistoryParameters, list_order_history>);
   router.add_state_route("/v1/accounts/{key}/trigger-history",
-                         resolve_account<AccountHistoryParameters, list_trigger_history>);
+                         resolve_account<TriggerHistoryParameters, list_trigger_history>);
 }
 
 }  // namespace furrow::gateway

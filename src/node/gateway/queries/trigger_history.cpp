@@ -67,7 +67,7 @@ std::vector<TriggerRow> list_block_rows(const AccountBlock& block) {
 }  // namespace
 
 QueryResult list_trigger_history(const QuerySource& source, exchange::AccountId account,
-                                 const AccountHistoryParameters& parameters) {
+                                 const TriggerHistoryParameters& parameters) {
   RefusalOr<AccountHistory> history = AccountHistory::open_page(source, account, parameters);
   if (!history) return history.error();
   TriggerRows rows;
@@ -76,13 +76,17 @@ QueryResult list_trigger_history(const QuerySource& source, exchange::AccountId 
     for (const TriggerRow& row : std::views::reverse(block_rows)) {
       const HistoryCursor position{row.height, row.sequence.value};
       if (position > history->get_cursor() || (parameters.market && row.order.market != parameters.market)) continue;
+      if (parameters.client_order_id && row.order.client_order_id != parameters.client_order_id) continue;
       if (!history->advance_cursor(position)) break;
       rows.trigger_orders.push_back(row);
       history->count_row();
     }
     return Result<void>{};
   };
-  const Result<void> status = history->visit_blocks(history_index::make_trigger_key(account), add_rows);
+  const history_index::Key key = parameters.client_order_id
+                                     ? history_index::make_client_order_key(account, *parameters.client_order_id)
+                                     : history_index::make_trigger_key(account);
+  const Result<void> status = history->visit_blocks(key, add_rows);
   return history->make_response(status, rows);
 }
 
