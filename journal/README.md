@@ -447,6 +447,10 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [isolated-margin-after-refusal-or-concurrent-close](bugs/isolated-margin-after-refusal-or-concurrent-close.md) | A refused isolated order kept its margin, and a close reported margin that had returned |
 | [rearmed-stop-loss-status-omitted-fills](bugs/rearmed-stop-loss-status-omitted-fills.md) | A stop-loss's status omitted the fills of its earlier firings |
 | [typescript-stream-stopped-at-pruned-heights](bugs/typescript-stream-stopped-at-pruned-heights.md) | TypeScript's streams could not pass pruned heights |
+| [ccxt-believed-one-endpoints-order-status](bugs/ccxt-believed-one-endpoints-order-status.md) | One false endpoint made ccxt deny an open order, or report it as filled |
+| [ccxt-read-whole-trigger-history](bugs/ccxt-read-whole-trigger-history.md) | ccxt read an account's whole trigger history, and ignored its timeout |
+| [table-commands-waited-for-paused-endpoint](bugs/table-commands-waited-for-paused-endpoint.md) | `furrow history` and `tickers` waited 5 s for a paused endpoint |
+| [page-ignored-opening-triggers-and-reductions](bugs/page-ignored-opening-triggers-and-reductions.md) | The trading page ignored opening trigger orders and reductions |
 | [lagging-node-hid-trigger-order-and-position](bugs/lagging-node-hid-trigger-order-and-position.md) | A lagging node hid a committed stop-loss, and part of a position from ccxt's close |
 | [python-status-of-replaced-quote-timed-out](bugs/python-status-of-replaced-quote-timed-out.md) | Python's status of a quote that is often replaced timed out |
 | [command-misnamed-two-outcomes](bugs/command-misnamed-two-outcomes.md) | The command called an answer under newer rules false, and omitted a renewed cancel's ids |
