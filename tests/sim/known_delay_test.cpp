@@ -57,12 +57,10 @@ TEST(StallingRunTest, EachFaultyLeaderInARowCostsAtMostOneTerm) {
   }
 }
 
-// The slow machine has about 60% of the needed processor time, and 95% once it takes its peers' claims. Its missing
-// votes also get honest leaders demoted.
+// The slow machine has about 60% of the needed processor time, and 95% once it takes its peers' claims.
 std::int64_t measure_latency_with_slow_voter_ms(std::uint64_t seed) {
   set_log_level(LogLevel::off);
   Simulator simulator{seed, false};
-  simulator.ignore_violations("demotion");
   Cluster cluster{simulator, make_four_site_options(7, 100)};
   const OpenLoopLoad::Report report = run_slow_quorum(
       cluster, {.requests_per_s = kDailyOrdersPerS / 100, .duration = 20s, .slow_host_count = 1, .slowdown_factor = 7});
@@ -132,11 +130,13 @@ TEST(KnownDelayTest, FalseTimeoutsAndASlowVoterGetAnHonestLeaderDemoted) {
   };
   std::uint64_t seed = 1;
   while (seed < 32 && !has_failure(seed)) ++seed;
-  SCOPED_TRACE(seed);
   EXPECT_NONFATAL_FAILURE(run_scenario(seed, true), "demotion: honest validator");
-  const OpenLoopLoad::Report report = run_scenario(seed, false);
-  EXPECT_EQ(report.refused_count + report.uncommitted_count, 0U);
-  EXPECT_LE(report.max_latency_ms, 1'500);
+  for (std::uint64_t searched_seed = 1; searched_seed <= seed; ++searched_seed) {
+    SCOPED_TRACE(searched_seed);
+    const OpenLoopLoad::Report report = run_scenario(searched_seed, false);
+    EXPECT_EQ(report.refused_count + report.uncommitted_count, 0U);
+    EXPECT_LE(report.max_latency_ms, 1'500);
+  }
 }
 
 }  // namespace
