@@ -90,8 +90,9 @@ def check_request_order(reports, executions):
             and all(isinstance(action, ORDER_CANCEL_TYPES) for action in actions)
         ), f"order: request {index} took effect after request {last_index}"
         submitted = reports[index].actions
+        is_revocation = furrow.RevokeTradeKey in map(type, submitted) and submitted == list_cancels(submitted)
         if actions == submitted or (
-            is_cancel_all(submitted) and actions == submitted + list_schedules(reports[:index])[-1:]
+            (is_cancel_all(submitted) or is_revocation) and actions == submitted + list_schedules(reports[:index])[-1:]
         ):
             executed_indexes.add(index)
         else:

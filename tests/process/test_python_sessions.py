@@ -15,7 +15,7 @@ from furrow.requests import RequestDraft, sign_drafts
 from furrow.restart_barrier import RestartBarrier
 from furrow.session import Clock, SessionOptions
 from furrow.submission import make_submission
-from furrow.void_cancels import remove_void_cancels, select_earlier_submissions
+from furrow.void_cancels import ANY_TRIGGER_ORDER, remove_void_cancels, select_earlier_submissions
 from request_order_checker import Execution, Report, check_request_order, decode_session_request
 
 CHAIN_ID = bytes(32)
@@ -399,6 +399,50 @@ def test_cancel_is_void_only_without_an_open_order_and_after_the_earlier_orders(
     client.advance_time(1)
     assert [decode_current(entry).actions for entry in (first, second)] == [[other_cancel], [SCHEDULE]]
     assert decode_current(last).after == second.number
+
+
+OLD_REVOCATION = furrow.RevokeTradeKey(bytes(32))
+
+
+def check_void_cancels(client, *open_scopes):
+    checkable = client.queue.list_checkable_cancels(client.time_ms)
+    remove_void_cancels(checkable, {(furrow.RevokeTradeKey, TRADE_KEY.public_key), *open_scopes})
+    client.advance_time(1)
+
+
+@pytest.mark.parametrize(
+    ("earlier_actions", "open_scopes"),
+    [
+        ([OLD_REVOCATION, CANCEL_ALL], []),
+        ([OLD_REVOCATION], [ANY_TRIGGER_ORDER]),
+        ([CANCEL_ALL, SCHEDULE], [ANY_TRIGGER_ORDER]),
+        pytest.param(
+            [OLD_REVOCATION, CANCEL_ALL],
+            [ANY_TRIGGER_ORDER],
+            marks=pytest.mark.xfail(strict=True, reason="a proven state does not name the key of a trigger order"),
+        ),
+    ],
+)
+def test_revocation_waits_for_no_request_that_needs_allowance(earlier_actions, open_scopes):
+    client = ModelClient()
+    client.submit_actions(*earlier_actions)
+    revocation = client.submit_actions(REVOCATION)
+    check_void_cancels(client, *open_scopes)
+    assert not revocation.is_abandoned and decode_current(revocation).after == 0
+
+
+def test_schedule_of_a_revocation_releases_the_cancels_before_it():
+    client = ModelClient()
+    _, cancel, revocation = [client.submit_actions(action) for action in (SCHEDULE, CANCEL, REVOCATION)]
+    check_void_cancels(client, (furrow.CancelOrder, 1))
+    assert (decode_current(cancel).after, decode_current(revocation).actions) == (0, [REVOCATION, SCHEDULE])
+
+
+def test_cancel_all_is_not_void_while_a_key_awaits_its_revocation():
+    client = ModelClient()
+    *submissions, _ = [client.submit_actions(action) for action in (REVOCATION, CANCEL_ALL, BID)]
+    check_void_cancels(client)
+    assert not any(entry.is_abandoned for entry in submissions)
 
 
 def test_void_cancel_of_another_key_delays_an_order_and_no_cancel():

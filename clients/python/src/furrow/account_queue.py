@@ -37,6 +37,13 @@ def _can_change_state_after(cancel_all: Submission, earlier: Submission, block_t
     return not is_repeated and earlier.has_pending_cancels(block_time_ms)
 
 
+def _can_repeat_schedule(submission: Submission, earlier: Submission) -> bool:
+    """A schedule needs allowance, for which neither a cancel-all nor a revocation may wait."""
+    if not submission.payload.is_cancel_only or SCHEDULE in submission.payload.cancel_scopes:
+        return False
+    return submission.payload.is_cancel_all() or (submission.has_revocation() and submission.signer == earlier.signer)
+
+
 class AccountQueue:
     def __init__(self, account_key: bytes, options: SessionOptions) -> None:
         self.waiting: OrderedDict[Submission, None] = OrderedDict()  # In the order of submission.
@@ -74,7 +81,7 @@ class AccountQueue:
             submission.request.draft.reserve_number()
         while self._schedules and not self._schedules[0].is_queued:
             self._schedules.popleft()
-        if self._schedules and submission.payload.is_cancel_all() and SCHEDULE not in submission.payload.cancel_scopes:
+        if self._schedules and _can_repeat_schedule(submission, self._schedules[-1]):
             submission.repeat_schedule(self._schedules[-1])
         if SCHEDULE in submission.payload.cancel_scopes:
             self._schedules.append(submission)
@@ -91,7 +98,11 @@ class AccountQueue:
         """Returns the requests whose cancels delay a later one, and can meet no order that executes after that time."""
         admitted = sorted((entry for session in self._active_sessions for entry in session.submissions), key=_get_index)
         checkable = []
-        for submission in admitted if self.waiting else admitted[:-1]:
+        # The schedule of a final revocation replaces the earlier ones, for which the cancels between them wait.
+        includes_last = self.waiting or any(
+            entry.has_revocation() and SCHEDULE in entry.cancel_scopes for entry in admitted[-1:]
+        )
+        for submission in admitted if includes_last else admitted[:-1]:
             is_own = submission.session is self._own_sessions.get(submission.signer)
             if is_own and submission.has_pending_cancels(block_time_ms):
                 checkable.append(submission)

@@ -5,28 +5,33 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 
-from furrow.actions import CancelAllInMarket, CancelOrder, CancelOrderById, CancelTriggerOrder
+from furrow.actions import CancelAllInMarket, CancelOrder, CancelOrderById, CancelTriggerOrder, RevokeTradeKey
 from furrow.errors import FurrowError
-from furrow.payload import SCHEDULE, CancelScope
+from furrow.payload import ALL_ORDERS, SCHEDULE, CancelScope
 from furrow.proof_records import AccountQuery
 from furrow.proven_state import ProvenState
 from furrow.queries import QueryRunner
 from furrow.submission import Submission
 
 CHECK_INTERVAL_S = 0.5
-VOID_REASON = "it lacked allowance, and its cancels name no open order"
+VOID_REASON = "it lacked allowance, and its cancels name no open order or trade key"
 _TARGETED_TYPES = {CancelOrder, CancelOrderById, CancelTriggerOrder, CancelAllInMarket}
+ANY_TRIGGER_ORDER: CancelScope = (CancelTriggerOrder, None)
 
 
 def read_open_scopes(state: ProvenState, account_key: bytes) -> set[CancelScope]:
-    """Returns the scopes of _TARGETED_TYPES that have an order, or will have one once a trigger order fires."""
+    """Returns the scopes that have an order or a trade key, or will have one once a trigger order fires."""
     account, scopes = state.find_account(account_key), set[CancelScope]()
     orders = state.read_open_orders(account_key)
     scopes.update((CancelOrderById, order.order_id) for order in orders)
     for entry in orders + (account.trigger_orders if account else []):
         scopes |= {(CancelOrder, entry.client_order_id), (CancelTriggerOrder, entry.client_order_id)}
         scopes.add((CancelAllInMarket, entry.market))
-    return scopes
+    if account and account.trigger_orders:
+        scopes.add(ANY_TRIGGER_ORDER)
+    if orders or (account and not all(entry.is_reduce_only for entry in account.trigger_orders)):
+        scopes.add(ALL_ORDERS)
+    return scopes | {(RevokeTradeKey, key) for key in (account.trade_keys if account else [])}
 
 
 def remove_void_cancels(submissions: list[Submission], open_scopes: set[CancelScope]) -> None:
@@ -34,8 +39,15 @@ def remove_void_cancels(submissions: list[Submission], open_scopes: set[CancelSc
     queued = [entry for entry in submissions if entry.is_queued]
     # No order lies between them, so only the last schedule of each session matters.
     last_schedules = {entry.session: entry for entry in queued if SCHEDULE in entry.cancel_scopes}
+    has_pending_revocation = False  # Until it executes, a thief can add orders for a CancelAll.
     for submission in queued:
         void_scopes = {scope for scope in submission.cancel_scopes - open_scopes if scope[0] in _TARGETED_TYPES}
+        revocations = {scope for scope in submission.cancel_scopes if scope[0] is RevokeTradeKey}
+        has_pending_revocation |= not revocations.isdisjoint(open_scopes)
+        # Together, the two also cancel the trigger orders of a key that was revoked earlier.
+        can_cancel_triggers = ALL_ORDERS in submission.cancel_scopes and ANY_TRIGGER_ORDER in open_scopes
+        if not (has_pending_revocation or (revocations and can_cancel_triggers)):
+            void_scopes |= (revocations | {ALL_ORDERS}) - open_scopes
         if last_schedules.get(submission.session) is not submission:
             void_scopes.add(SCHEDULE)
         submission.remove_void_cancels(void_scopes.__contains__, VOID_REASON)

@@ -64,11 +64,15 @@ export class Payload {
     return this.cancelsByScope.get(SCHEDULE_SCOPE);
   }
 
-  /** True for a request of only cancels, with `cancel_all`, that has no schedule and can hold one. */
+  get hasRevocation(): boolean {
+    return this.cancels.some(({ type }) => type === "revoke_trade_key");
+  }
+
+  /** True for a request of only cancels, with `cancel_all` or a revocation, that has no schedule and can hold one. */
   get canRepeatSchedule(): boolean {
     return (
       this.isCancelOnly &&
-      this.cancelsByScope.has(CANCEL_ALL_SCOPE) &&
+      (this.cancelsByScope.has(CANCEL_ALL_SCOPE) || this.hasRevocation) &&
       !this.schedule &&
       this.actions.length < MAX_ACTION_COUNT
     );

@@ -86,7 +86,7 @@ export class Submitter {
     });
   }
 
-  /** A `cancel_all` that repeats the latest schedule need not wait for an undecided one, which can lack allowance. */
+  /** A request that repeats the latest schedule need not wait for an undecided one, which can lack allowance. */
   private repeatSchedule(payload: Payload): Payload {
     if (!this.latestSchedule || !payload.canRepeatSchedule) return payload;
     const isUndecided = [...this.unsigned, ...this.session.submissions].some(

@@ -1,33 +1,44 @@
 /** Removes the stalled cancels that can change nothing, so that later requests do not wait for their allowance. */
 
+import { bytesToHex } from "../encoding/bytes.js";
 import type { Action } from "../encoding/records.js";
 import type { ProvenState } from "../state/proven-state.js";
 import type { Submission } from "./submission.js";
 
-/** What a cancel can name: the open orders, and the trigger orders, which can become open ones. */
+/** What a cancel can name: the open orders, the trigger orders, which can become open ones, and the trade keys. */
 export interface CancelTargets {
   /** The block time of the state. */
   timeMs: number;
   clientOrderIds: Set<bigint>;
   orderIds: Set<bigint>;
   markets: Set<number>;
+  /** In hexadecimal. */
+  tradeKeys: Set<string>;
+  hasTriggerOrders: boolean;
+  hasCancelAllTarget: boolean;
 }
 
 export function readCancelTargets(state: ProvenState, owner: Uint8Array): CancelTargets {
   const { orders } = state.readOpenOrders(owner);
-  const entries = [...orders, ...(state.findAccount(owner)?.triggerOrders ?? [])];
+  const { triggerOrders = [], tradeKeys = [] } = state.findAccount(owner) ?? {};
+  const entries = [...orders, ...triggerOrders];
   return {
     timeMs: Number(state.block.timeMs),
     clientOrderIds: new Set(entries.map(({ clientOrderId }) => clientOrderId)),
     orderIds: new Set(orders.map(({ orderId }) => orderId)),
     markets: new Set(entries.map(({ market }) => market)),
+    tradeKeys: new Set(tradeKeys.map((key) => bytesToHex(key))),
+    hasTriggerOrders: triggerOrders.length > 0,
+    hasCancelAllTarget: orders.length > 0 || triggerOrders.some(({ isReduceOnly }) => !isReduceOnly),
   };
 }
 
 /** Returns the requests whose cancels delay a later one, and can meet no order that executes after `blockTimeMs`. */
 export function listCheckableCancels(submissions: Submission[], blockTimeMs: number): Submission[] {
   const checkable = [];
-  for (const submission of submissions.slice(0, -1)) {
+  // The schedule of a final revocation replaces the earlier ones, for which the cancels between them wait.
+  const last = submissions.at(-1)?.payload;
+  for (const submission of last?.hasRevocation && last.schedule ? submissions : submissions.slice(0, -1)) {
     if (submission.hasPendingCancels(blockTimeMs)) checkable.push(submission);
     const canExecute = submission.listFullVersions().length > 0 && blockTimeMs <= submission.expiryMs;
     if (canExecute && !submission.payload.isCancelOnly) break;
@@ -43,12 +54,20 @@ export function removeVoidCancels(checkable: Submission[], targets: CancelTarget
   const submissions = checkable.filter(({ startTimeMs }) => startTimeMs + maxClockSkewMs <= targets.timeMs);
   // No order lies between them, so only the last schedule matters.
   const lastScheduling = submissions.findLast(({ cancels }) => cancels.some(isSchedule));
+  // Until it executes, a thief can add orders for a `cancel_all`.
+  let hasPendingRevocation = false;
   for (const submission of submissions) {
-    const cancels = submission.cancels.filter((cancel) =>
-      isSchedule(cancel) ? submission === lastScheduling : hasTarget(cancel, targets),
-    );
+    const revocations = submission.cancels.filter(isRevocation);
+    hasPendingRevocation ||= revocations.some((cancel) => hasTarget(cancel, targets));
+    // Together, the two also cancel the trigger orders of a key that was revoked earlier.
+    const canCancelTriggers = targets.hasTriggerOrders && submission.cancels.some(isCancelAll);
+    const keepsBoth = hasPendingRevocation || (revocations.length > 0 && canCancelTriggers);
+    const cancels = submission.cancels.filter((cancel) => {
+      if (isSchedule(cancel)) return submission === lastScheduling;
+      return (keepsBoth && (isRevocation(cancel) || isCancelAll(cancel))) || hasTarget(cancel, targets);
+    });
     if (cancels.length === submission.cancels.length) continue;
-    submission.abandonReason ??= "it lacked allowance, and its cancels name no open order";
+    submission.abandonReason ??= "it lacked allowance, and its cancels name no open order or trade key";
     submission.cancels = cancels;
   }
 }
@@ -57,7 +76,18 @@ function isSchedule({ type }: Action): boolean {
   return type === "schedule_cancel_all";
 }
 
-function hasTarget(cancel: Action, { clientOrderIds, orderIds, markets }: CancelTargets): boolean {
+function isRevocation({ type }: Action): boolean {
+  return type === "revoke_trade_key";
+}
+
+function isCancelAll({ type }: Action): boolean {
+  return type === "cancel_all";
+}
+
+function hasTarget(cancel: Action, targets: CancelTargets): boolean {
+  const { clientOrderIds, orderIds, markets } = targets;
+  if (cancel.type === "revoke_trade_key") return targets.tradeKeys.has(bytesToHex(cancel.tradeKey));
+  if (cancel.type === "cancel_all") return targets.hasCancelAllTarget;
   if (cancel.type === "cancel_order" || cancel.type === "cancel_trigger_order")
     return clientOrderIds.has(cancel.clientOrderId);
   if (cancel.type === "cancel_order_by_id") return orderIds.has(cancel.orderId);

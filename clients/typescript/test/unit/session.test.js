@@ -79,6 +79,26 @@ test("a cancel is void only without an open order, and once the earlier orders h
   );
 });
 
+test("a revocation waits for no request that needs allowance, and keeps a later cancel_all", () => {
+  const [oldRevocation, revocation] = [0, 1].map((byte) => ({
+    type: "revoke_trade_key",
+    tradeKey: new Uint8Array(32).fill(byte),
+  }));
+  const schedule = { type: "schedule_cancel_all", deadlineMs: 1n };
+  const targets = { timeMs: 2000, tradeKeys: new Set(["01".repeat(32)]) };
+  const listRemainingCancels = (hasTriggerOrders, ...requests) => {
+    const submissions = [...startSession(...requests).session.submissions];
+    removeVoidCancels(listCheckableCancels(submissions, 0), { ...targets, hasTriggerOrders }, 2000);
+    return submissions.map(({ cancels }) => cancels);
+  };
+  const repeated = [oldRevocation, CANCEL_ALL];
+  assert.ok(new Payload([revocation]).canRepeatSchedule);
+  assert.deepEqual(listRemainingCancels(false, repeated, [revocation]), [[], [revocation]]);
+  assert.deepEqual(listRemainingCancels(true, repeated, [revocation]), [repeated, [revocation]]);
+  assert.deepEqual(listRemainingCancels(true, [CANCEL_ALL, schedule], [revocation, schedule])[0], []);
+  assert.deepEqual(listRemainingCancels(false, [revocation], [CANCEL_ALL], [ORDER]), [[revocation], [CANCEL_ALL], []]);
+});
+
 test("a payment keeps its bytes, and an order gets new ones without a later expiry", () => {
   const { session, versions } = startSession([{ type: "fund_insurance", amount: 1n }], [ORDER]);
   const [payment, order] = session.renewVersions(makeClock(500));
