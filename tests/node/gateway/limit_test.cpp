@@ -161,6 +161,9 @@ TEST_F(TrackingShareTest, TradeKeyAtTheOwnersAddressLeavesItAShare) {
     answer = connections.back().receive_any_frame();
   } while (std::holds_alternative<AcceptedFrame>(answer));
   EXPECT_EQ(std::get<RefusedFrame>(answer).code, ErrorCode::overloaded);
+  // The owner's request moves a connection of the trade key to the owner's share.
+  connections.front().send_frame(SubmitFrame{{validator.make_request().bytes}});
+  EXPECT_TRUE(std::holds_alternative<AcceptedFrame>(connections.front().receive_any_frame()));
   submit_accepted_request();
 }
 

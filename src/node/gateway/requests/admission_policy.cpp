@@ -30,11 +30,14 @@ bool has_obsolete_nonce_tag(const exchange::RequestBody& body) {
 }
 
 // The bridge and the oracles share an id that no account has. An account's trade keys have their own, so that a thief
-// behind the owner's address cannot use up the share that the revocation needs.
-std::uint64_t get_share_id(const exchange::RequestBody& body, const exchange::RequestAdmission& verdict) {
+// behind the owner's address cannot use up the share that the revocation needs. A connection that has both kinds of
+// key counts as the owner's.
+void assign_share(Share& share, const exchange::RequestBody& body, const exchange::RequestAdmission& verdict) {
   constexpr std::uint64_t kTradeKeyFlag = std::uint64_t{1} << 32U;
-  if (!verdict.account) return std::numeric_limits<std::uint64_t>::max();
-  return verdict.account->value | (exchange::is_signed_by_owner(body) ? 0 : kTradeKeyFlag);
+  if (!verdict.account) return share.set_account(std::numeric_limits<std::uint64_t>::max());
+  const std::uint64_t trade_key_id = verdict.account->value | kTradeKeyFlag;
+  if (!exchange::is_signed_by_owner(body)) return share.set_account(trade_key_id);
+  share.set_account(verdict.account->value, trade_key_id);
 }
 
 RefusedFrame describe_refusal(const exchange::RequestAdmission& verdict) {
@@ -80,7 +83,7 @@ RefusalOr<std::optional<AdmissionPolicy::Admission>> AdmissionPolicy::admit_requ
   }
 
   Share& share = *submission.client->get_share();
-  if (!verdict.refusal) share.set_account(get_share_id(submission.body, verdict));
+  if (!verdict.refusal) assign_share(share, submission.body, verdict);
   // A stale state also approves requests that have already executed, so the limit applies to every request.
   if (is_stale && !share.can_acquire(Resource::optimistic_bytes,
                                      scale_optimistic_bytes(submission.request.bytes.size()), kMinOptimisticBytes)) {

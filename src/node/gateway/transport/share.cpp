@@ -50,8 +50,9 @@ void Share::set_forwarded_address(const std::string& address) {
   if (parent_->parent_->key_ != address) move_to(get_peer_node().get_child(address)->get_child({}));
 }
 
-void Share::set_account(std::uint64_t account) {
-  if (parent_->key_.empty()) move_to(parent_->parent_->get_child(std::to_string(account)));
+void Share::set_account(std::uint64_t account, std::optional<std::uint64_t> replaced_account) {
+  if (parent_->key_.empty() || (replaced_account && parent_->key_ == std::to_string(*replaced_account)))
+    move_to(parent_->parent_->get_child(std::to_string(account)));
 }
 
 void Share::move_to(SharePointer parent) {

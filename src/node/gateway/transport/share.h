@@ -75,8 +75,8 @@ class Share : public std::enable_shared_from_this<Share> {
   [[nodiscard]] std::size_t get_address_hash() const { return parent_->parent_->path_hash_; }
   // Unlike the node's memory address, no later connection has it. It changes with the forwarded address.
   [[nodiscard]] std::size_t get_connection_hash() const { return path_hash_ ^ get_address_hash(); }
-  // Only the first account counts.
-  void set_account(std::uint64_t account);
+  // Only the first account counts, unless that is `replaced_account`.
+  void set_account(std::uint64_t account, std::optional<std::uint64_t> replaced_account = std::nullopt);
 
   void add_usage(Resource resource, std::int64_t amount);
   // Whether the connection may take `amount` of a resource of which all together may use `limit`. Each node may use a
