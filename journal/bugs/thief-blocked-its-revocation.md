@@ -27,4 +27,6 @@ The work limit delays no revocation, and a `cancel_all` marks the orders that it
 `SessionTest.RevocationsNeedNeitherAllowanceNorTheRecordsThatAThiefCanUse` and `TrackingShareTest.TradeKeyAtTheOwnersAddressLeavesItAShare`.
 
 One added key pays for 4 free actions instead of 2. An account can hold two shares of its address, as two accounts can. A derived table has 4 bytes for each account.
-The session table keeps its capacity, because that fixes the pages of version 5. So the reserved records could run out if over a third of `max_accounts` each held all 6 in a full table.
+The session table keeps its capacity, because that fixes the pages of version 5. So revocations [cannot always get a record](revocations-took-reserved-session-records.md).
+
+A connection that a trade key had used first stayed in the keys' share, with the owner's later revocation. The owner's first admitted request now moves it, which the gateway's test checks.

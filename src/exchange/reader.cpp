@@ -40,7 +40,8 @@ class ViewReader final : public ExchangeReader {
     };
     const bool is_revocation = needs_session_record && count_revoked_keys(*state_, view_, *id, request) != 0;
     if (needs_session_record &&
-        !state_->sessions.can_add_record(view_, globals_, *id, is_revocation, count_saved_actions))
+        !state_->sessions.can_add_record(view_, globals_, *id, state_->accounts.get_count(view_), is_revocation,
+                                         count_saved_actions))
       return {.account = id, .is_session_table_full = true};
     const bool is_free = releases_resources(*state_, view_, *id, request);
     const Account& account = state_->accounts.get_account(view_, *id);

@@ -12,7 +12,12 @@ Sessions::Sessions(state::Store& store, const ExchangeLimits& limits, const Seed
       expiry_queue_{store, 1, get_capacity(limits)},
       requeue_cursor_{store, 1},
       record_counts_{store, limits.max_accounts},
-      revocation_counts_{store, limits.max_accounts} {}
+      revocation_counts_{store, limits.max_accounts},
+      unreserved_count_{store, 1} {}
+
+void Sessions::count_added_record(AccountId account) {
+  if (++record_counts_.mutate(account.value) > kReservedRecordCount) ++unreserved_count_.mutate(0);
+}
 
 void Sessions::advance_session(const SessionKey& key, Session session, std::uint64_t number, UnixTimeMs min_expiry_ms,
                                bool is_revocation) {
@@ -20,7 +25,7 @@ void Sessions::advance_session(const SessionKey& key, Session session, std::uint
   if (!session.has_record()) {
     slot = records_.add_record({key.account, creation_count_.mutate(0)++, key.signer, key.nonce});
     records_.prefetch_next_allocation();
-    ++record_counts_.mutate(key.account.value);
+    count_added_record(key.account);
     if (is_revocation) {
       records_.mutate(slot).is_from_revocation = 1;
       ++revocation_counts_.mutate(key.account.value);
@@ -72,7 +77,7 @@ void Sessions::remove_expired_sessions(UnixTimeMs time_ms, std::uint32_t max_cou
     const Slot slot = entry->get_slot();
     expiry_queue_.erase_entry(0, *entry);
     index_.erase_slot(hash_key(records_.get(slot).get_key()), slot);
-    --record_counts_.mutate(records_.get(slot).account.value);
+    if (record_counts_.mutate(records_.get(slot).account.value)-- > kReservedRecordCount) --unreserved_count_.mutate(0);
     if (records_.get(slot).is_from_revocation != 0) --revocation_counts_.mutate(records_.get(slot).account.value);
     records_.release_slot(slot);
   }
@@ -89,7 +94,7 @@ void Sessions::prefetch_records(const PrefetchBatch<std::uint32_t>& hashes,
 
 void Sessions::rebuild_indexes() {
   records_.visit_records([&](Slot /*slot*/, const Record& record) {
-    ++record_counts_.mutate(record.account.value);
+    count_added_record(record.account);
     if (record.is_from_revocation != 0) ++revocation_counts_.mutate(record.account.value);
   });
   index_.load_slots(records_.get_used_count(), [&](const auto& add) {

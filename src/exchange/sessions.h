@@ -38,14 +38,19 @@ class Sessions {
   }
   // The last quarter of the table needs saved allowance for each of the account's records. Only capital saves up that
   // much, and a transfer does not move it. count_saved_actions() is called only if needed. A stolen trade
-  // key can spend that allowance and the reserved records, so revocations have their own.
+  // key can spend that allowance and the reserved records, so revocations have their own. Those leave the reserved
+  // records of all `account_count` accounts.
   template <typename Source, typename Counter>
-  [[nodiscard]] bool can_add_record(const Source& source, const Globals& globals, AccountId account, bool is_revocation,
+  [[nodiscard]] bool can_add_record(const Source& source, const Globals& globals, AccountId account,
+                                    std::uint32_t account_count, bool is_revocation,
                                     const Counter& count_saved_actions) const {
     const std::uint64_t used_count = records_.get_used_count(source);
     if (globals.has_rules(6) ? 4 * used_count < 3ULL * max_count_ : used_count < max_count_) return true;
     if (used_count >= capacity_) return false;
-    if (is_revocation && source.get(revocation_counts_, account.value) < kRevocationRecordCount) return true;
+    if (is_revocation && source.get(revocation_counts_, account.value) < kRevocationRecordCount &&
+        source.get(unreserved_count_, 0) + (kReservedRecordCount * account_count) < capacity_) {
+      return true;
+    }
     const std::uint64_t own_count = source.get(record_counts_, account.value);
     return own_count < kReservedRecordCount ||
            (used_count < max_count_ && count_saved_actions() >= kSavedActionsPerRecord * own_count);
@@ -100,6 +105,7 @@ class Sessions {
     return limits.max_sessions + (kReservedRecordCount * limits.max_accounts);
   }
 
+  void count_added_record(AccountId account);
   // Moves `entry` to its record's expiry time. Returns false if it is there already.
   bool try_requeue_entry(TreeEntry entry);
   // Visits up to `max_count` entries shortly before they are due, so that no block has to move a whole second's.
@@ -115,6 +121,7 @@ class Sessions {
   state::DerivedTable<TreeEntry> requeue_cursor_;
   state::DerivedTable<std::uint32_t> record_counts_;      // By account id.
   state::DerivedTable<std::uint32_t> revocation_counts_;  // Of those with is_from_revocation.
+  state::DerivedTable<std::uint32_t> unreserved_count_;   // The records beyond each account's kReservedRecordCount.
 };
 
 }  // namespace furrow::exchange

@@ -73,7 +73,12 @@ std::optional<AccountId> ReferenceModel::admit_request(const RequestBody& reques
   });
   if (needs_record && sessions_.size() >= config_.limits.max_sessions + (2ULL * config_.limits.max_accounts))
     return std::nullopt;
-  const bool needs_capacity = needs_record && (rules_version_ < 6 || revoked_key_count_ == 0 || revocation_count >= 4);
+  std::size_t claimed_count = 2 * accounts_.size();
+  std::map<AccountId, int> record_counts;
+  for (const auto& entry : sessions_) claimed_count += ++record_counts[std::get<AccountId>(entry.first)] > 2 ? 1 : 0;
+  const bool has_revocation_record = rules_version_ >= 6 && revoked_key_count_ > 0 && revocation_count < 4 &&
+                                     claimed_count < config_.limits.max_sessions + (2ULL * config_.limits.max_accounts);
+  const bool needs_capacity = needs_record && !has_revocation_record;
   if (needs_capacity && sessions_.size() >= config_.limits.max_sessions && own_count >= 2) return std::nullopt;
   if (needs_capacity && rules_version_ >= 6 && 4 * sessions_.size() >= 3ULL * config_.limits.max_sessions &&
       own_count >= 2 && get_available_actions(*id) < 256 + (8 * own_count))

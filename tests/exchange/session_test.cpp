@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "exchange_fixture.h"
 
 namespace furrow::exchange {
@@ -237,6 +239,26 @@ TEST_F(SessionTest, RevocationsNeedNeitherAllowanceNorTheRecordsThatAThiefCanUse
   block_interval_ms_ = 250;
   for (std::uint64_t nonce = 1; nonce <= 3; ++nonce) ASSERT_TRUE(execute_alone(make_request({1}, {}, nonce, 15)));
   EXPECT_TRUE(is_revoked(15, {15}));
+}
+
+TEST_F(SessionTest, RevocationsLeaveOtherAccountsTheirReservedRecords) {
+  SKIP_UNLESS_RULES_VERSION(6);
+  config_.limits.max_sessions = 2;
+  config_.limits.max_accounts = 2;
+  start_with_dollars({1'000, 1'000});
+  const auto try_revoke_key = [&](std::uint64_t account, std::uint64_t nonce) {
+    execute_request(account, {AddTradeKey{make_key(9)}});
+    RequestBody request = make_request({1}, {RevokeTradeKey{make_key(9)}}, nonce, account);
+    request.owner = request.signer;
+    return execute_alone(request).has_value();
+  };
+  for (std::uint64_t nonce = 1; nonce <= 2; ++nonce) ASSERT_TRUE(execute_alone(make_request({1}, {}, nonce)));
+  for (std::uint64_t nonce = 3; nonce <= 4; ++nonce) EXPECT_TRUE(try_revoke_key(0, nonce));
+  chain_ = chain_->restore_snapshot(2);
+  // A known issue: the table has no capacity for all accounts' revocation records.
+  const bool has_third_record = try_revoke_key(0, 5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_third_record), "has_third_record");
+  for (std::uint64_t nonce = 1; nonce <= 2; ++nonce) EXPECT_TRUE(try_revoke_key(1, nonce));
 }
 
 TEST_F(SessionTest, CancelsOverdrawTheAllowanceBy64Actions) {

@@ -200,7 +200,8 @@ class Exchange(Changes):
         is_revocation = self.rules_version >= 6 and revokes_key and is_owner_signature(signer, owner)
         if actions[-1][0] == "Sequence":
             *actions, (_, (number, after)) = actions
-            is_reserved = is_revocation and self.sessions.has_revocation_record(key)
+            unused_account_count = self.limits["max_accounts"] - len(self.accounts)
+            is_reserved = is_revocation and self.sessions.has_revocation_record(key, unused_account_count)
             if not self.sessions.can_advance(key, number, after, is_reserved, self.limits["max_accounts"]):
                 return
             required_count = self.sessions.count_required_actions(key) if self.rules_version >= 6 else 0

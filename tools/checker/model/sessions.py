@@ -38,9 +38,11 @@ class Sessions:
     def get_current(self, key: SessionKey) -> int:
         return session.current if (session := self._sessions.get(key)) else 0
 
-    def has_revocation_record(self, key: SessionKey) -> bool:
-        """Returns whether the account has one of its records for revocations left."""
-        return self._revocation_counts[key[0]] < REVOCATION_RECORD_COUNT
+    def has_revocation_record(self, key: SessionKey, unused_account_count: int) -> bool:
+        """Returns whether the account has one of its records for revocations left, and no other account reserves it."""
+        unreserved_count = sum(max(0, count - RESERVED_RECORD_COUNT) for count in self._record_counts.values())
+        has_capacity = unreserved_count < self._max_count + RESERVED_RECORD_COUNT * unused_account_count
+        return has_capacity and self._revocation_counts[key[0]] < REVOCATION_RECORD_COUNT
 
     def can_advance(self, key: SessionKey, number: int, after: int, is_reserved: bool, max_accounts: int) -> bool:
         is_reserved = is_reserved or self._record_counts[key[0]] < RESERVED_RECORD_COUNT
