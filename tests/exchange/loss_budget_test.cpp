@@ -34,12 +34,12 @@ class LossBudgetTest : public DefaultRulesTest {
     execute_request(1, {make_order(1, get_opposite_side(side), price, lots)});
     return execute_as_trade_key(make_taker(side, price, lots));
   }
-  // The owner or its trade key trades `size` at the mark price.
-  void trade_at_mark_price(bool is_owner, std::int64_t size) {
+  // The owner or its trade key trades `size` at or near the mark price.
+  void trade_at_mark_price(bool is_owner, std::int64_t size, std::uint32_t price = kMarkPrice) {
     const Side side = size > 0 ? Side::buy : Side::sell;
     const auto lots = static_cast<std::uint64_t>(std::abs(size));
-    execute_request(1, {make_order(1, get_opposite_side(side), kMarkPrice, lots)});
-    const PlaceOrder order = make_taker(side, kMarkPrice, lots);
+    execute_request(1, {make_order(1, get_opposite_side(side), price, lots)});
+    const PlaceOrder order = make_taker(side, price, lots);
     ASSERT_EQ(count_filled_lots(is_owner ? execute_request(0, {order}) : execute_as_trade_key(order)), lots);
   }
   void place_stop_loss(std::uint64_t id, Price trigger_price, std::optional<Quantity> quantity = {},
@@ -145,6 +145,20 @@ TEST_F(LossBudgetTest, OwnersReplacementOfAnOrderThatATradeKeyPlacedStaysBudgete
     ASSERT_THAT(list_rejections(execute_request(0, {ReplaceOrder{{1}, {95'000}, {4 * kLots}}})), testing::IsEmpty());
     EXPECT_EQ(count_filled_lots(execute_request(1, {make_taker(Side::buy, 95'000, 4 * kLots)})),
               block_.rules_version == 5 ? 4 * kLots : 0);
+  }
+}
+
+TEST_F(LossBudgetTest, OwnersReplacementExemptsOnlyItsOwnOrdersOfRulesVersion5) {
+  for (const bool is_owner_order : {false, true}) {
+    block_.rules_version = 5;
+    start_with_trade_key();
+    const PlaceOrder ask = make_order(1, Side::sell, 101'000, 4 * kLots);
+    is_owner_order ? execute_request(0, {ask}) : execute_as_trade_key(ask);
+    block_.rules_version = 6;
+    execute_as_trade_key(ReplaceOrder{{1}, {101'000}, {4 * kLots}});
+    ASSERT_THAT(list_rejections(execute_request(0, {ReplaceOrder{{1}, {95'000}, {4 * kLots}}})), testing::IsEmpty());
+    EXPECT_EQ(count_filled_lots(execute_request(1, {make_taker(Side::buy, 95'000, 4 * kLots)})),
+              is_owner_order ? 4 * kLots : 0);
   }
 }
 
@@ -482,19 +496,33 @@ TEST_F(LossBudgetTest, ExemptLotsStayBetweenTheOwnersLotsAndTheirPeak) {
     std::int64_t owner_lots = position;
     std::int64_t peak_lots = position;
     trade_at_mark_price(true, position);
-    place_stop_loss(2, {99'900});
-    if (random.draw_flag(0.5)) place_stop_loss(3, {99'800}, {}, Price{99'000});
+    // A stop-limit rests before any fill of the trade key, and is taken after the other stop-loss has fired.
+    const bool is_resting = seed % 3 == 0;
+    const std::uint32_t price = is_resting ? 99'900 : kMarkPrice;
+    place_stop_loss(2, {is_resting ? 99'800U : 99'900U});
+    if (is_resting) {
+      place_stop_loss(3, {99'900}, {}, Price{99'950});
+      set_oracle_price(99'900);
+    } else if (random.draw_flag(0.5)) {
+      place_stop_loss(3, {99'800}, {}, Price{99'000});
+    }
     for (int count = 0; count < 10; ++count) {
       const bool is_owner = random.draw_flag(0.6);
       const std::int64_t size = kUnitLots * random.draw_element({-5, -3, -1, 1, 3, 5});
       if (position + size <= 0) continue;
-      trade_at_mark_price(is_owner, size);
+      trade_at_mark_price(is_owner, size, price);
       position += size;
       if (is_owner) owner_lots = std::clamp<std::int64_t>(owner_lots + size, 0, std::max(owner_lots, position));
       peak_lots = std::max(peak_lots, owner_lots);
     }
-    trade_at_mark_price(false, 20 * kUnitLots);
-    EXPECT_THAT(count_exempt_lots(), testing::AllOf(testing::Ge(owner_lots), testing::Le(peak_lots)));
+    trade_at_mark_price(false, 20 * kUnitLots, price);
+    std::int64_t exempt_lots = count_exempt_lots();
+    if (is_resting) {
+      add_request(1, {CancelAll{}});
+      set_oracle_price(101'000);
+      exempt_lots += static_cast<std::int64_t>(count_filled_lots(execute_request(1, {make_taker(Side::buy, 99'950)})));
+    }
+    EXPECT_THAT(exempt_lots, testing::AllOf(testing::Ge(owner_lots), testing::Le(peak_lots)));
   }
 }
 
@@ -544,6 +572,18 @@ TEST_F(LossBudgetTest, StopLimitThatRestedBeforeATradeKeysFillSharesItsExemption
   EXPECT_EQ(count_exempt_lots(), kLots);
 }
 
+TEST_F(LossBudgetTest, StopLimitThatRestedBeforeATradeKeysFillLosesTheLotsThatAnotherStopCloses) {
+  SKIP_UNLESS_RULES_VERSION(6);
+  start_with_trade_key();
+  execute_trade(0, 1);
+  place_stop_loss(2, {99'800});
+  place_stop_loss(3, {99'900}, {}, Price{99'100});
+  set_oracle_price(99'900);
+  trade_at_mark_price(false, kLots, 98'900);
+  EXPECT_EQ(count_exempt_lots(), kLots);
+  EXPECT_EQ(count_filled_lots(execute_request(1, {make_taker(Side::buy, 99'100)})), 0);
+}
+
 // A known issue: the prediction of a fill-or-kill order needs resting orders to share one exemption.
 TEST_F(LossBudgetTest, RestingStopLimitKeepsItsExemptionIfATradeKeyTradesAfterALaterStop) {
   SKIP_UNLESS_RULES_VERSION(6);
@@ -559,7 +599,7 @@ TEST_F(LossBudgetTest, RestingStopLimitKeepsItsExemptionIfATradeKeyTradesAfterAL
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exempt_lots, 2 * kLots), "exempt_lots");
 }
 
-// The next two are known issues. An owner who protects an honest program's lots sends the same requests.
+// The next three are known issues. An owner who protects an honest program's lots sends the same requests.
 TEST_F(LossBudgetTest, OwnersNewStopLossExemptsNoLotsOfAThief) {
   SKIP_UNLESS_RULES_VERSION(6);
   start_with_trade_key();
@@ -567,6 +607,19 @@ TEST_F(LossBudgetTest, OwnersNewStopLossExemptsNoLotsOfAThief) {
   trade_at_mark_price(false, 4 * kLots);
   place_stop_loss(2, {99'900});
   const std::int64_t exempt_lots = count_exempt_lots();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exempt_lots, kLots), "exempt_lots");
+}
+
+// The clients' close_position sends such an order.
+TEST_F(LossBudgetTest, OwnersReduceOnlyOrderExemptsNoLotsOfAThief) {
+  start_with_trade_key();
+  execute_trade(0, 1);
+  trade_at_mark_price(false, 4 * kLots);
+  execute_request(0, {SetTradeKeyLossLimit{0}});
+  execute_request(1, {make_order(2, Side::buy, 99'000, 5 * kLots)});
+  PlaceOrder order = make_taker(Side::sell, 99'000, 5 * kLots);
+  order.is_reduce_only = true;
+  const std::uint64_t exempt_lots = count_filled_lots(execute_request(0, {order}));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(exempt_lots, kLots), "exempt_lots");
 }
 
