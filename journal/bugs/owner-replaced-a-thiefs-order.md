@@ -12,7 +12,10 @@ An order counted for the key that replaced it last. A replacement names neither 
 
 ## Fix
 
-An order that a trade key placed stays budgeted. One that the owner placed still counts for the key that replaced it last. The flag takes a reserved byte of the order.
+An order that a trade key placed stays budgeted. One that the owner placed still counts for the key that replaced it last. A reserved byte of the order marks the second kind.
+
+The byte first marked a key's placement, which version 5 never sets. An independent, model-run test then lost $20,038 through an order from before the activation.
+Now such an order stays budgeted if it counted for a key: `OwnersReplacementExemptsOnlyItsOwnOrdersOfRulesVersion5`. That includes an owner's order that a key replaced under version 5.
 
 ## Test and cost
 

@@ -247,11 +247,11 @@ struct Order {
   std::uint8_t is_sell;
   std::uint8_t is_post_only;
   std::uint8_t is_reduce_only;
-  std::uint8_t is_from_trade_key;       // A trade key placed it, or replaced it last.
-  std::uint8_t is_detached;             // See DetachedOrders.
-  std::uint8_t has_exits;               // It is the entry of a bracket order.
-  std::uint8_t is_fired;                // A trigger order placed it. Version 5 leaves it 0.
-  std::uint8_t is_placed_by_trade_key;  // It chose the market and the side. Version 5 leaves it 0.
+  std::uint8_t is_from_trade_key;        // A trade key placed it, or replaced it last.
+  std::uint8_t is_detached;              // See DetachedOrders.
+  std::uint8_t has_exits;                // It is the entry of a bracket order.
+  std::uint8_t is_fired;                 // A trigger order placed it. Version 5 leaves it 0.
+  std::uint8_t is_replaced_owner_order;  // A trade key only replaced it. Version 5 leaves it 0.
   std::array<std::uint8_t, 2> reserved;
   FURROW_RECORD(Order, id, client_order_id, price, account, margin_per_lot, market_index, resting_lots, filled_lots,
                 good_till_ms, is_sell, is_post_only, is_reduce_only)

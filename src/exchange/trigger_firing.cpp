@@ -115,7 +115,7 @@ std::optional<Price> charge_retry(BlockContext& block, AccountHandle account, co
       // Even if all its lots are exempt now, the fills of other fired orders can use up that exemption.
       state.orders.set_signer_kind(order_slot, true);
     } else {
-      // The order stays the owner's, and its exemption only limits that of the waiting trigger orders.
+      // Until a trade key increases the position, its exemption only limits that of the waiting trigger orders.
       const Quantity position = state.positions.get_reducible_quantity(account.id, action.market, action.side);
       exempt.lots = exempt.owner_lots = std::min(position + filled_lots, kMaxOrderQuantity).value;
     }

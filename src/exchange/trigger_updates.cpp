@@ -74,6 +74,24 @@ void update_resting_owner_lots(BlockContext& block, const Order& order, std::uin
   });
 }
 
+// A trade key's `order` has just filled `lots`. If those increase the position, the owner's fired orders that rest
+// without a limit get one. They are on the other side of the book, so no prediction of this matching has read them.
+void limit_resting_orders(BlockContext& block, const Order& order, std::uint64_t lots) {
+  State& state = block.state;
+  const MarketId market = order.get_market();
+  for (const Slot slot : block.list_closing_orders(order.account, market)) {
+    const Order& resting = state.orders.get_order(kNewestLayer, slot);
+    std::optional<FiredOrder> record = state.fired_orders.find_record(slot, resting);
+    if (!record || resting.is_from_trade_key != 0 || resting.get_side() == order.get_side()) continue;
+    const std::uint64_t position =
+        state.positions.get_reducible_quantity(order.account, market, resting.get_side()).value;
+    const std::uint64_t earlier_position = std::min(position - std::min(position, lots), kMaxOrderQuantity.value);
+    record->exempt_lots = record->owner_lots = std::max(record->owner_lots, resting.filled_lots + earlier_position);
+    state.fired_orders.set_record(slot, *record);
+    state.orders.set_signer_kind(slot, true);
+  }
+}
+
 }  // namespace
 
 void subtract_resting_exempt_lots(BlockContext& block, AccountId account, MarketId market, Side side,
@@ -150,6 +168,7 @@ void enlarge_trigger_orders(BlockContext& block, AccountHandle account, const Or
   if (quantity.value == 0) return;
   if (order.is_from_trade_key == 0 && block.globals.has_rules(6))
     update_resting_owner_lots(block, order, quantity.value);
+  if (order.is_from_trade_key != 0 && block.globals.has_rules(6)) limit_resting_orders(block, order, quantity.value);
   if (!block.state.trigger_orders.has_orders(*account.record)) return;
   if (block.globals.has_rules(6)) update_exempt_quantities(block.state, order, quantity.value);
   if (order.has_exits == 0) return;

@@ -240,6 +240,15 @@ void ReferenceModel::add_exit_lots(const ModelOrder& entry, std::uint64_t lots) 
     for (const TriggerId id : list_triggers(entry.account, entry.market))
       update_exempt_lots(triggers_[id], entry, lots);
     if (!entry.is_from_trade_key) change_resting_exempt_lots(entry, lots, false);
+    for (const ModelOrder& other : list_closing_orders(entry.account, entry.market)) {
+      if (!entry.is_from_trade_key || other.is_from_trade_key || !other.trigger || other.side == entry.side) continue;
+      ModelTrigger trigger = *other.trigger;
+      const Integer position = Integer{get_reducible_lots(other.account, other.market, other.side)} - lots;
+      trigger.exempt_lots = trigger.owner_lots = std::max<Integer>(
+          trigger.owner_lots, std::clamp<Integer>(position, 0, kMaxOrderQuantity.value) + other.filled_quantity.value);
+      orders_.at(other.order_id).trigger = std::make_shared<const ModelTrigger>(trigger);
+      orders_.at(other.order_id).is_from_trade_key = true;
+    }
   }
   for (const TriggerId id : list_exits(entry.bracket_number)) resize_exit(id, triggers_[id].quantity.value() + lots);
 }

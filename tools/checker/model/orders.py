@@ -176,7 +176,7 @@ class Orders(Matching):
             account, 0, client_order_id, market, side, price, quantity, 0, is_post_only, is_reduce_only, good_till_ms
         )
         order.is_from_trade_key = self.is_signed_by_trade_key
-        order.is_placed_by_trade_key = self.rules_version >= 6 and self.is_signed_by_trade_key
+        order.is_placed_by_trade_key = self.is_signed_by_trade_key
         if reason := self.admit_order(order, can_rest, None):
             return reason
         if time_in_force == FILL_OR_KILL and (reason := self.check_fill_or_kill(order)):
@@ -203,14 +203,17 @@ class Orders(Matching):
             self.cancel_open_order(old, "replaced", action_index)
             return None
         old_fields = (old.id, old.price, old.open_quantity)
+        is_key_order = self.rules_version >= 6 and old.is_placed_by_trade_key
         if price == old.price and open_quantity <= old.open_quantity:
             if not self.try_reduce_order(old, open_quantity):
                 return "below_min_notional"
-            old.is_from_trade_key = self.is_signed_by_trade_key or old.is_placed_by_trade_key
+            old.is_from_trade_key = self.is_signed_by_trade_key or is_key_order
+            old.is_placed_by_trade_key = is_key_order if self.rules_version >= 6 else old.is_from_trade_key
             order = old
         else:
             order = replace(old, id=0, exempt_lots=0, price=price, open_quantity=open_quantity)
-            order.is_from_trade_key = self.is_signed_by_trade_key or old.is_placed_by_trade_key
+            order.is_from_trade_key = self.is_signed_by_trade_key or is_key_order
+            order.is_placed_by_trade_key = is_key_order if self.rules_version >= 6 else order.is_from_trade_key
             if reason := self.admit_order(order, True, old):
                 return reason
             self.remove_order(old)

@@ -276,8 +276,16 @@ class Triggers(Orders):
             if trigger.exempt_lots is not None and trigger.info["side"] == side:
                 trigger.exempt_lots = max(trigger.owner_lots, min(trigger.exempt_lots, remaining_lots))
 
+    def limit_resting_orders(self, order: Order, lots: int) -> None:
+        for other in self.list_closing_orders(order.account, order.market):
+            if other.id in self.fired_triggers and not other.is_from_trade_key and other.side != order.side:
+                position = clamp_value(order.account.get_reducible(order.market, other.side) - lots, 0, MAX_QUANTITY)
+                other.exempt_lots = other.owner_lots = max(other.owner_lots, other.filled_quantity + position)
+                other.is_from_trade_key = True
+
     def update_resting_exempt_lots(self, order: Order, lots: int, is_taker: bool) -> None:
         if order.is_from_trade_key and order.filled_quantity > order.exempt_lots:
+            self.limit_resting_orders(order, lots)
             return
         for other in self.list_closing_orders(order.account, order.market):
             if other is order or other.id not in self.fired_triggers or self.fired_triggers[other.id].is_from_trade_key:
