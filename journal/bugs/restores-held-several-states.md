@@ -17,6 +17,13 @@ The same run then peaked at 1,576 MiB. With the third step alone it reached 2,35
 
 **Tests.** `ReleasedStateTest`, `LaggingValidatorTest.ReleasedStateIsNotRetainedByAnUnfinishedSnapshot` and `.NoSnapshotFollowsOneThatIsNotDurable`. Two thirds of the simulator's seeds release every state.
 
-**Cost.** The chunks are decoded twice. From the release until the new state is durable, the node ends its streams and refuses history queries as `syncing`. While it builds the indexes, it admits every order optimistically, and cancels have no priority.
+**Cost.** The chunks are decoded twice. From the release until the new state is durable, the node ends its streams and refuses proofs as `syncing`. While it builds the indexes, it admits every order optimistically, and cancels have no priority.
 
 **Limit.** A pin for a peer's download still retains the old state's hashed pages until it ends.
+
+## Stored blocks were refused too
+
+The independent, model-run test `large_state_restore_refuses_proofs_and_history` found that `/v1/blocks/{height}` was `syncing` for those 2.8 s. The router refused every query on a released state, although the block routes read only its header.
+They now run, at no cost (`ReleasedStateTest.StoredBlocksAreServed`); that test's 77 block queries were all answered.
+
+Proofs remain open (`ReleasedStateTest.ProofsAreServed`). Proving from the downloaded state was not built: it does not exist during the rebuild, and afterwards it shows a height that a restart could not reach.

@@ -1,5 +1,8 @@
 // The gateway between execution's release of its state and the moment that the downloaded one is durable.
 
+#include <gtest/gtest-spi.h>
+
+#include <map>
 #include <thread>
 
 #include "common/clock.h"
@@ -58,7 +61,7 @@ TEST_F(ReleasedStateTest, QueriesAndStreamsAreRefusedUntilTheDownloadedStateIsDu
   for (int count = 0; count < 2; ++count) {
     client.send_frame(subscription);
     EXPECT_EQ(client.receive_frame<UnsubscribedFrame>().code, ErrorCode::syncing);
-    for (const std::string& path : {account_path, std::string{"/v1/blocks/1"}, std::string{"/v1/proofs/markets/0"}})
+    for (const std::string& path : {account_path, std::string{"/v1/proofs/markets/0"}})
       EXPECT_EQ(send_get(port, path).get_field("/code"), "syncing") << path;
     EXPECT_EQ(send_get(port, "/v1/status").get_field("/committed_height"), "1");
     validator.append_block({});
@@ -67,6 +70,28 @@ TEST_F(ReleasedStateTest, QueriesAndStreamsAreRefusedUntilTheDownloadedStateIsDu
   validator.append_block({});
   validator.announce_restored_state();
   EXPECT_EQ(send_get(port, account_path).status, 200);
+}
+
+TEST_F(ReleasedStateTest, StoredBlocksAreServed) {
+  validator.commit_block({{validator.make_request(1'000).id}});
+  validator.commit_block({});
+  std::map<std::string, std::string> expected_bodies;
+  for (const char* const suffix : {"1", "2", "2/headers", "1/results", "1/finality"}) {
+    const std::string path = fmt::format("/v1/blocks/{}", suffix);
+    const auto response = send_get(port, path);
+    ASSERT_EQ(response.status, 200) << path;
+    expected_bodies[path] = response.body;
+  }
+  release_state();
+  for (const auto& [path, body] : expected_bodies) EXPECT_EQ(send_get(port, path).body, body) << path;
+}
+
+// An expected failure: a proof needs the state.
+TEST_F(ReleasedStateTest, ProofsAreServed) {
+  commit_observed_state();
+  release_state();
+  const auto response = send_get(port, "/v1/proofs/totals");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(response.status, 503), "response.status");
 }
 
 TEST_F(ReleasedStateTest, OrdersAreAdmittedAndNoneIsCalledExpired) {

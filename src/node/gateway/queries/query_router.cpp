@@ -22,9 +22,9 @@ void QueryRouter::wait_for_options(const SharePointer& share, const QueryOptions
 void QueryRouter::run_query(const std::shared_ptr<const WorkerQuery>& query, Freshness freshness) const {
   // The state is taken when the job starts, so that a waiting job retains no old version of it.
   const auto make_work = [*this, query] {
-    return [answer_query = query->query,
+    return [answer_query = query->query, needs_state = query->required_freshness != Freshness::any,
             source = QuerySource{environment.context.chain, environment.state, environment.results}] {
-      if (is_released(*source.state))
+      if (needs_state && is_released(*source.state))
         return std::pair{QueryResult{make_refusal(ErrorCode::syncing)}, source.get_height()};
       return std::pair{catch_query_exception([&] { return answer_query(source); }), source.get_height()};
     };

@@ -45,7 +45,7 @@ struct QueryRouter {
     add_worker_route(pattern, answer_query, Freshness::recent);
   }
 
-  // The same from any state, also while the node catches up.
+  // The same from any state, also while the node catches up. Of the state, `answer_query` may read only the header.
   template <typename Parameters>
   void add_history_route(std::string_view pattern,
                          QueryResult (*answer_query)(const QuerySource&, const Parameters&)) const {
