@@ -18,8 +18,23 @@ so the backlog from before the first late answer causes no failover either. `For
 
 The first version counted the distance as a queue. `distant_follower_refuses_steady_load` found that a follower with a round trip of 560 ms refused 55% of 100 orders a second, because each round trip shrank the window.
 The limit is now at least the unloaded round trip plus 250 ms. That round trip is the shortest answer time since the last small forwarding that waited for no other (`ForwardingWindowTest`).
-A round trip that grows under a steady load is still open (`follower_refuses_load_after_round_trip_grows`: 55% refused after a change from 100 to 600 ms). Letting the minimum expire was not built: under a flood every answer includes
-the queue, so each expiry would raise the limit by 250 ms. A fix has to drain the link to measure it.
+
+## A round trip that grows under load
+
+`follower_refuses_load_after_round_trip_grows` found 55% refused after a change from 100 to 600 ms, because under a steady load every forwarding waits for another. Letting the minimum expire was not built: under a flood every answer includes
+the queue, so each expiry would raise the limit by 250 ms.
+
+After a second of late answers, the window now refuses large clients' orders until none is unanswered, and then admits one. Its answer is the unloaded round trip, and ends the limit if it is late too.
+Of 1,500 orders in `ForwardingWindowTest.SteadyLoadIsNotRefusedAfterTheRoundTripGrows`:
+
+| Version | Refused |
+|---|---|
+| Before | 665 |
+| A drain after 2 s, and the window grows again by itself | 394 |
+| **A drain after 1 s, and a late measurement ends the limit** | 142 |
+
+Drains are 10 s apart, and each idles a flooded link for two round trips: 1.8% of its throughput at 100 ms (`DrainsDoNotRaiseTheDelayOfAFloodedSlowLink`).
+The higher ranks are not drained, which would refuse cancels. If they have over 16 KiB unanswered, nothing is measured, so the bug remains there (`HighLoadOfSmallClientsIsNotRefusedAfterTheRoundTripGrows`).
 
 ## Cost
 

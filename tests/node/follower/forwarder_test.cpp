@@ -188,19 +188,18 @@ TEST_F(SlowUplinkTest, UpstreamThatHoldsAllAnswersForTwoSecondsGetsNothingRefuse
 // Offers an order every 10 ms, which is answered after `round_trip`, plus `added_delay` from the third second on.
 // Returns the number of refused orders.
 std::size_t count_refusals(ForwardingWindow& window, MonotonicTime start_time, Duration round_trip,
-                           Duration added_delay = {}) {
-  constexpr std::size_t kOrderBytes = 200;
+                           Duration added_delay = {}, std::size_t rank = 0, std::size_t order_bytes = 200) {
   std::deque<MonotonicTime> send_times;
   std::size_t refusal_count = 0;
   for (MonotonicTime now = start_time; now < start_time + 15s || !send_times.empty(); now += 10ms) {
     if (now == start_time + 2s) round_trip += added_delay;
     for (; !send_times.empty() && send_times.front() + round_trip <= now; send_times.pop_front()) {
-      window.remove_unanswered_bytes(0, kOrderBytes);
-      window.record_answer(kOrderBytes, send_times.front(), now);
+      window.remove_unanswered_bytes(rank, order_bytes);
+      window.record_answer(order_bytes, send_times.front(), now);
     }
     if (now >= start_time + 15s) continue;
-    if (window.admit_request(0, now)) {
-      window.add_unanswered_bytes(0, kOrderBytes);
+    if (window.admit_request(rank, now)) {
+      window.add_unanswered_bytes(rank, order_bytes);
       send_times.push_back(now);
     } else {
       ++refusal_count;
@@ -216,11 +215,51 @@ TEST(ForwardingWindowTest, SteadyLoadIsNotRefusedAtAnyDistance) {
     EXPECT_EQ(count_refusals(window, start_time += 20s, round_trip), 0U) << round_trip / 1ms;
 }
 
-// An expected failure: the unloaded round trip grows only after a pause in the load.
 TEST(ForwardingWindowTest, SteadyLoadIsNotRefusedAfterTheRoundTripGrows) {
+  for (const Duration added_delay : {450ms, 500ms, 1000ms}) {
+    ForwardingWindow window;
+    EXPECT_LT(count_refusals(window, MonotonicTime{}, 100ms, added_delay), 300U) << added_delay / 1ms;
+  }
+}
+
+// Every 10 ms, ten orders are offered and the link carries one. Those admitted together are one forwarding.
+TEST(ForwardingWindowTest, DrainsDoNotRaiseTheDelayOfAFloodedSlowLink) {
+  constexpr std::size_t kOrderBytes = 200;
+  struct Forwarding {
+    std::size_t size_bytes = 0;
+    MonotonicTime send_time;
+    MonotonicTime answer_time;
+  };
   ForwardingWindow window;
-  const std::size_t refusal_count = count_refusals(window, MonotonicTime{}, 100ms, 500ms);
+  std::deque<Forwarding> forwardings;
+  MonotonicTime idle_time;
+  Duration max_delay{};
+  std::size_t answered_count = 0;
+  for (MonotonicTime now; now < MonotonicTime{} + 120s; now += 10ms) {
+    for (; !forwardings.empty() && forwardings.front().answer_time <= now; forwardings.pop_front()) {
+      const Forwarding& forwarding = forwardings.front();
+      window.remove_unanswered_bytes(0, forwarding.size_bytes);
+      window.record_answer(forwarding.size_bytes, forwarding.send_time, now);
+      if (now < MonotonicTime{} + 20s) continue;
+      max_delay = std::max(max_delay, now - forwarding.send_time);
+      answered_count += forwarding.size_bytes / kOrderBytes;
+    }
+    std::size_t order_count = 0;
+    for (; order_count < 10 && window.admit_request(0, now); ++order_count) window.add_unanswered_bytes(0, kOrderBytes);
+    if (order_count == 0) continue;
+    idle_time = std::max(idle_time, now) + static_cast<int>(order_count) * 10ms;
+    forwardings.push_back({order_count * kOrderBytes, now, idle_time + 100ms});
+  }
+  EXPECT_LE(max_delay, ForwardingWindow::kMaxDelay + 150ms);
+  EXPECT_GE(answered_count, 9'500U) << "of the link's 10,000";
+}
+
+// An expected failure: their reserve keeps the link from draining.
+TEST(ForwardingWindowTest, HighLoadOfSmallClientsIsNotRefusedAfterTheRoundTripGrows) {
+  ForwardingWindow window;
+  const std::size_t refusal_count = count_refusals(window, MonotonicTime{}, 100ms, 500ms, 1, 4'000);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(refusal_count, 300U), "refusal_count");
+  EXPECT_LT(refusal_count, 800U);
 }
 
 TEST_F(ForwarderTest, PassesAdmissionAndResultsOnToItsOwnFollower) {
