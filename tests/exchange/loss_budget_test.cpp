@@ -149,12 +149,15 @@ TEST_F(LossBudgetTest, OwnersReplacementOfAnOrderThatATradeKeyPlacedStaysBudgete
 }
 
 TEST_F(LossBudgetTest, OwnersReplacementExemptsOnlyItsOwnOrdersOfRulesVersion5) {
+  SKIP_UNLESS_RULES_VERSION(6);
   for (const bool is_owner_order : {false, true}) {
     block_.rules_version = 5;
-    start_with_trade_key();
+    start_with_dollars({100'000, kAccompliceDollars});
+    block_.rules_version = 5;
+    execute_request(0, {AddTradeKey{make_key(100)}});
+    block_.rules_version = 5;
     const PlaceOrder ask = make_order(1, Side::sell, 101'000, 4 * kLots);
     is_owner_order ? execute_request(0, {ask}) : execute_as_trade_key(ask);
-    block_.rules_version = 6;
     execute_as_trade_key(ReplaceOrder{{1}, {101'000}, {4 * kLots}});
     ASSERT_THAT(list_rejections(execute_request(0, {ReplaceOrder{{1}, {95'000}, {4 * kLots}}})), testing::IsEmpty());
     EXPECT_EQ(count_filled_lots(execute_request(1, {make_taker(Side::buy, 95'000, 4 * kLots)})),
