@@ -214,11 +214,14 @@ void return_isolated_margin(load::Cluster& cluster, const OrderArguments& argume
 // order's outcome, because that of a failed transfer would say that nothing has executed.
 void execute_isolated_order(load::Cluster& cluster, const OrderArguments& arguments,
                             const std::function<void(exchange::Quantity&)>& execute_order,
-                            const std::optional<AddedMargin>& addition = {}) {
+                            std::optional<AddedMargin> addition = {}) {
   exchange::Quantity filled_quantity;
   std::exception_ptr order_failure;
   try {
     execute_order(filled_quantity);
+  } catch (const OutcomeUnknownError&) {
+    addition.reset();  // The order may have enlarged the position, which then needs the added margin.
+    order_failure = std::current_exception();
   } catch (const CLI::RuntimeError&) {
     order_failure = std::current_exception();
   }

@@ -303,6 +303,11 @@ std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const cr
                       enum_to_string(code, ""), id));
     });
   };
+  bool is_outcome_unknown = false;
+  handlers.on_outcome = [&](const client::Submission&, const client::Outcome& outcome) {
+    is_outcome_unknown =
+        outcome.status == client::FinalStatus::unknown || outcome.status == client::FinalStatus::unanswered;
+  };
   bool has_wrong_answer = false;
   handlers.on_wrong_answer = [&](const Error& error) {
     if (std::exchange(has_wrong_answer, true)) return;
@@ -315,10 +320,13 @@ std::vector<exchange::Event> submit_and_display(load::Cluster& cluster, const cr
   const bool was_sent = display.has_value();
   display.reset();  // The statuses precede any error message.
   if (!result) {
-    fail_command(has_wrong_answer ? ExitCode::verification_failure
-                 : was_sent       ? ExitCode::request_rejected
-                                  : ExitCode::resource_unavailable,
-                 explain_failure(cluster.get_chain(), refusals, owner, result.error()));
+    const ExitCode exit_code = has_wrong_answer ? ExitCode::verification_failure
+                               : was_sent       ? ExitCode::request_rejected
+                                                : ExitCode::resource_unavailable;
+    const Error error = explain_failure(cluster.get_chain(), refusals, owner, result.error());
+    if (!is_outcome_unknown) fail_command(exit_code, error);
+    print_diagnostic(error.message);
+    throw OutcomeUnknownError{exit_code};
   }
   fail_on_rejection(events);
   return events;

@@ -13,6 +13,11 @@ struct RequestOptions {
   bool announces_request_id = false;
 };
 
+// Ends a command whose request may have executed, or may still execute.
+struct OutcomeUnknownError : CLI::RuntimeError {
+  explicit OutcomeUnknownError(ExitCode exit_code) : CLI::RuntimeError{static_cast<int>(exit_code)} {}
+};
+
 // Adds --json and --lifetime-ms.
 void add_request_options(CLI::App& command, RequestOptions& options);
 

@@ -191,6 +191,33 @@ def test_refused_order_adds_no_margin(trader, start_proxy, client):
     assert trader.fetch_subaccount() == (LOTS, pytest.approx(200, abs=2))
 
 
+class OutcomeHidingProxy(ByteProxy):
+    """Forwards an order, but no status from then until the client's next transfer."""
+
+    def __init__(self):
+        super().__init__(lambda request: asyncio.sleep(0))
+        self.is_hiding = False
+
+    async def forward_client_frame(self, frame, upstream, socket):
+        for request in getattr(frame, "requests", []):
+            action_types = set(map(type, decode_request(bytes(32), request).actions))
+            self.is_hiding |= furrow.PlaceOrder in action_types
+            self.is_hiding &= furrow.TransferToExistingAccount not in action_types
+        await super().forward_client_frame(frame, upstream, socket)
+
+    async def forward_server_frame(self, frame, socket):
+        if not (self.is_hiding and hasattr(frame, "request_ids")):
+            await super().forward_server_frame(frame, socket)
+
+
+@pytest.mark.parametrize("trader", ["command"], indirect=True)
+def test_order_with_an_unknown_outcome_keeps_its_margin(trader, start_proxy):
+    assert trader.run_calls(("buy", "1", "200")) == ""
+    trader.endpoints = [start_proxy(OutcomeHidingProxy())]
+    assert trader.run_calls(("buy", "1", "500")) == "exit code 8"
+    assert trader.fetch_subaccount()[1] == pytest.approx(700, abs=4)
+
+
 class TransferRacingProxy(ByteProxy):
     """Calls `return_margin` before it forwards the first transfer."""
 
@@ -290,6 +317,38 @@ def test_failed_order_adds_no_margin_to_a_position_below_its_initial_margin(shar
     client.execute_actions(market.make_order("sell", "980", "1"), key=maker_key).raise_for_rejection()
     assert trader.run_calls(("buy", "1", "200")) == ""
     assert trader.fetch_subaccount()[0] == 2 * LOTS
+
+
+class PriceMovingProxy(ByteProxy):
+    """Calls `move_price` before it forwards the first request."""
+
+    def __init__(self, move_price):
+        super().__init__(lambda request: asyncio.sleep(0))
+        self.move_price, self.task = move_price, None
+
+    async def forward_client_frame(self, frame, upstream, socket):
+        if getattr(frame, "requests", None):
+            self.task = self.task or asyncio.create_task(asyncio.to_thread(self.move_price))
+            await asyncio.shield(self.task)
+        await super().forward_client_frame(frame, upstream, socket)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only the withdrawable amount can return")
+def test_failed_order_adds_no_margin_if_the_price_moves_meanwhile(shared_localnet, trader, client, start_proxy):
+    trader.market = 7
+    trader.subaccount_key = trader.key.as_subaccount(furrow.FIRST_ISOLATED_SUBACCOUNT + trader.market)
+    market = client.get_market(trader.market)
+    publish_price(shared_localnet, client, market, "1000")
+    maker_key = furrow.load_key(shared_localnet.create_funded_key(f"seller-{trader.client_name}", "10000"))
+    client.execute_actions(market.make_order("sell", "1000", "1"), key=maker_key).raise_for_rejection()
+    assert trader.run_calls(("buy", "1", "110")) == ""
+    size, equity = trader.fetch_subaccount()
+    trader.endpoints = [start_proxy(PriceMovingProxy(lambda: publish_price(shared_localnet, client, market, "980")))]
+    trader.run_calls(("buy", "1", "200"))  # The book is empty.
+    new_size, new_equity = trader.fetch_subaccount()
+    assert new_size == size and new_equity <= 99  # At most the initial margin of 98 remains.
+    if (added_margin := new_equity - (equity - 20)) > 1:
+        pytest.fail(f"the failed order has added a margin of {added_margin}")
 
 
 def test_position_below_its_initial_margin_is_reduced_without_a_transfer(shared_localnet, trader, client):

@@ -98,7 +98,8 @@ Result<void> commit_requests(ProofVerifier& verifier, ClientOptions options, con
     if (result && sequence.stops_at_refusal)
       result = make_error("stopped at a refusal, and the open requests may have executed{}", last_refusal);
   };
-  handlers.on_outcome = [&](const Submission& submission, const Outcome& outcome) {
+  handlers.on_outcome = [&, on_outcome = handlers.on_outcome](const Submission& submission, const Outcome& outcome) {
+    if (on_outcome) on_outcome(submission, outcome);
     if (!result) return;
     result = outcome.status == FinalStatus::committed
                  ? sequence.on_committed(submission.tag, outcome)

@@ -54,7 +54,7 @@ struct RequestSequence {
 };
 
 // Connects, sends the requests and blocks until all have committed. Any other outcome is an error.
-// `handlers.on_outcome` is replaced.
+// `handlers.on_outcome` is optional.
 [[nodiscard]] Result<void> commit_requests(ProofVerifier& verifier, ClientOptions options,
                                            const RequestSequence& sequence, ClientHandlers handlers = {});
 
