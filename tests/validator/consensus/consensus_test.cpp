@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "consensus_fixture.h"
 
 namespace furrow::consensus {
@@ -91,6 +93,38 @@ TEST_F(ConsensusTest, ThirdVoteSignsTheFirstHeaderAndItsCertificateCommits) {
   receive_message(leader, certificates);
   EXPECT_EQ((driver.take_messages<ExecutionInput, CommitBlock>().size()), 1U);
 }
+
+// The margin cache of release 0.5.0 can give its validators another header than the upgraded ones.
+class SplitHeaderTest : public ConsensusTest {
+ protected:
+  // All validators vote. This one and `upgraded_peer_count` peers sign the correct header.
+  bool is_committed_with(std::size_t upgraded_peer_count) {
+    enter_first_voting_term();
+    const Block first = propose_block(9);
+    certify_block(first);
+    certify_block(propose_block(10));
+    count_votes_after_fsync();
+    propose_block(11);
+    driver.deliver_message(BlockExecuted{{.height = {9}, .block_id = first.get_digest()}});
+    finish_fsync();
+    Vote vote = take_sent<Vote>().at(0).message;
+    for (std::size_t index = 0; const PeerIndex peer : list_peers()) {
+      if (index++ == upgraded_peer_count) vote.data.committed_header.value().state_hash = Hash{{1}};
+      vote.signature = network.sign_digest(peer, hash_vote(network.chain, vote.data));
+      receive_message(peer, vote);
+    }
+    return !driver.take_messages<ExecutionInput, CommitBlock>().empty();
+  }
+};
+
+// Expected to fail: a known issue. No consensus rule may certify a header without a quorum, so only equal results can
+// end it.
+TEST_F(SplitHeaderTest, HalfUpgradedChainCommits) {
+  const bool is_committed = is_committed_with(3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_committed), "is_committed");
+}
+
+TEST_F(SplitHeaderTest, UpgradedQuorumCommits) { EXPECT_TRUE(is_committed_with(5)); }
 
 TEST_F(ConsensusTest, ViewChangeDiscardsShadowStatesOffTheCertifiedBranch) {
   enter_first_voting_term();
@@ -445,6 +479,20 @@ TEST_F(ConsensusTest, ACentralValidatorReportsNoStallWhileRemoteTimersMayStillRu
   EXPECT_EQ((driver.take_messages<GatewayInput, ConsensusStatus>().back().health), ChainHealth::uncertain);
   driver.advance_time(300ms);
   EXPECT_EQ((driver.take_messages<GatewayInput, ConsensusStatus>().back().health), ChainHealth::stalled);
+}
+
+// A program that was rolled back to the active rules version sends no signal on its new link.
+TEST_F(ConsensusTest, ForgetsTheSignalOfAPeerThatReconnectsWithoutOne) {
+  const auto get_signal_count = [&] {
+    driver.advance_time(100ms);
+    const auto statuses = driver.take_messages<GatewayInput, ConsensusStatus>();
+    return statuses.empty() ? -1 : statuses.back().signal_count;
+  };
+  enter_first_voting_term();
+  receive_message(leader, RulesSignal{kRulesVersion + 1});
+  ASSERT_EQ(get_signal_count(), 1);
+  for (const bool is_up : {false, true}) driver.deliver_message(LinkChanged{leader, is_up});
+  EXPECT_EQ(get_signal_count(), 0);
 }
 
 TEST_F(ConsensusTest, ReportsAStallIfCertificatesFormAndCommitNothing) {
