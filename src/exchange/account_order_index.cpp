@@ -70,6 +70,7 @@ Slot AccountOrderIndex::pop_slot(std::vector<TreeEntry>& heap) {
 
 void AccountOrderIndex::sort_oldest_orders(AccountId account) {
   const PrefetchBatch<Slot> slots = recent_lists_.list_oldest_slots(account.value);
+  sorted_order_count_ += slots.size();
   prefetch_reads(orders_, slots);
   prefetch_writes(links_, slots);
   prefetch_tree_entries(slots);

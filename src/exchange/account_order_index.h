@@ -29,6 +29,8 @@ class AccountOrderIndex {
   [[nodiscard]] std::vector<Slot> list_oldest_orders(AccountId account, std::size_t max_count) const;
   // Returns an index that has all orders of `account`.
   [[nodiscard]] const MarketIndex& sort_by_market(AccountId account);
+  // The orders that have moved into the trees so far. Only the executing thread may call it.
+  [[nodiscard]] std::uint64_t get_sorted_order_count() const { return sorted_order_count_; }
 
   // Calls visit(slot) by client order id, from `first_id` until it returns false.
   template <typename Visitor>
@@ -98,6 +100,7 @@ class AccountOrderIndex {
   SlotLists sorted_lists_;
   Forest client_ids_;
   MarketIndex markets_;
+  std::uint64_t sorted_order_count_ = 0;
 };
 
 }  // namespace furrow::exchange

@@ -10,6 +10,7 @@ struct alignas(state::kCacheLineSize) WorkCounts {
   std::uint64_t level_count = 0;
   std::uint64_t portfolio_count = 0;
   std::uint64_t position_count = 0;
+  std::uint64_t sorted_order_count = 0;
 };
 
 }  // namespace furrow::exchange

@@ -1,5 +1,8 @@
 // A block's work is that of its own actions plus a bounded share of background work, whatever the state is.
 
+#include <gtest/gtest-spi.h>
+
+#include "exchange/account_order_index.h"
 #include "exchange_fixture.h"
 #include "seeded_random.h"
 
@@ -112,6 +115,30 @@ TEST_F(WorkTest, SimultaneousExpiriesAreSpreadOverBlocks) {
   execute_block();
   for (int count = 0; count < 100; ++count) EXPECT_EQ(execute_bounded_block().events.size(), kCancelBudget);
   EXPECT_EQ(get_totals().resting_order_count, 0);
+}
+
+using SortingWorkTest = DefaultRulesTest;
+
+// Expected to fail: a known issue. Each action's sorting is bounded, but no budget bounds a block's.
+TEST_F(SortingWorkTest, CancelsOfAnEmptyMarketSortABoundedNumberOfOrdersInABlock) {
+  constexpr std::uint64_t kMaxCount = AccountOrderIndex::kMaxRecentCount;
+  constexpr std::uint64_t kRequestSize = 200;
+  constexpr std::uint64_t kSmallOrderCount = 5 * kRequestSize;
+  start_with_dollars({100'000'000, 100'000'000});
+  for (const std::uint32_t account : {0, 1}) {
+    for (std::uint64_t id = 0; id < (account == 0 ? kMaxCount + (2 * kSmallOrderCount) : kSmallOrderCount);) {
+      std::vector<Action> orders;
+      while (orders.size() < kRequestSize) orders.emplace_back(make_order(id++, Side::buy, 99'000, 200));
+      add_request(account, std::move(orders));
+    }
+  }
+  ASSERT_THAT(list_rejections(execute_block()), testing::IsEmpty());
+  const std::uint64_t initial_count = chain_->get_work_counts().sorted_order_count;
+  for (const std::uint32_t account : {0, 1}) add_request(account, {CancelAllInMarket{{1}}});
+  ASSERT_THAT(list_rejections(execute_block()), testing::IsEmpty());
+  const std::uint64_t sorted_order_count = chain_->get_work_counts().sorted_order_count - initial_count;
+  EXPECT_LE(sorted_order_count, kMaxCount + kSmallOrderCount);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(sorted_order_count, kMaxCount), "sorted_order_count");
 }
 
 TEST_F(WorkTest, RandomWalkOfAllPricesRevaluesEachPositionAtMostOnce) {
