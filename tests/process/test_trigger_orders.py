@@ -14,12 +14,12 @@ from tools.checker.proofs import Chain
 from tools.checker.replay import summarize_chain
 
 BRACKET_MARKET, COMMAND_MARKET, LIMIT_MARKET, TRADE_KEY_MARKET, STATUS_MARKET, EXEMPT_MARKET, SHARED_MARKET = range(7)
-LATER_STOP_MARKET, REVOKED_KEY_MARKET = 7, 8
+LATER_STOP_MARKET, REVOKED_KEY_MARKET, REUSED_ID_MARKET, SECOND_FIRING_MARKET = range(7, 11)
 
 
 @pytest.fixture(scope="module")
 def shared_localnet(tmp_path_factory):
-    with Localnet(tmp_path_factory.mktemp("localnet"), market_count=REVOKED_KEY_MARKET + 1) as cluster:
+    with Localnet(tmp_path_factory.mktemp("localnet"), market_count=SECOND_FIRING_MARKET + 1) as cluster:
         yield cluster
 
 
@@ -124,6 +124,41 @@ def test_cancelled_stop_loss_has_only_its_own_fills(localnet):
         status = client.fetch_order_status(7)
         assert (status.status, status.filled_quantity, status.average_fill_price) == ("filled", 15_000, 97_800)
         assert client.fetch_order_status_by_id(status.order_id).filled_quantity == 10_000
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the route omits waiting trigger orders")
+def test_http_status_shows_no_older_order_while_a_trigger_order_with_its_id_waits(shared_localnet, client, key):
+    market = client.get_market(REUSED_ID_MARKET)
+    order = market.make_order("buy", "990", "1", client_order_id=7)
+    stop = market.make_trigger_order("stop_loss", "buy", "1010", "1", client_order_id=7, is_reduce_only=False)
+    height = client.execute_actions(order, furrow.CancelOrder(7), stop).raise_for_rejection().height
+    shared_localnet.wait_until_ready(height)
+    assert client.fetch_order_status(7).status == "waiting"
+    path = f"/v1/accounts/{key.public_key.hex()}/orders/7?min_height={height}"
+    if (status := shared_localnet.validators[0].fetch_json(path)["status"]) != "waiting":
+        pytest.fail(f"the status is {status}; expected waiting")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a closed order has its earlier firings")
+def test_status_of_a_resting_fired_order_includes_its_earlier_firings(shared_localnet, client, key, unused_keys):
+    market, trade_key, other = client.get_market(SECOND_FIRING_MARKET), furrow.generate_key(), unused_keys.pop()
+    client.execute_actions(market.make_order("sell", "1000", "2"), market.make_order("buy", "985", "2"), key=other)
+    stop = market.make_trigger_order("stop_loss", "sell", "990", limit_price="970", client_order_id=7)
+    actions = market.make_order("buy", "1000", "1"), furrow.AddTradeKey(trade_key.public_key), stop
+    shared_localnet.wait_until_ready(client.execute_actions(*actions).raise_for_rejection().height)
+    client.execute_actions(market.make_order("buy", "1000", "1"), key=trade_key.as_trade_key(key.public_key))
+    client.execute_actions(furrow.SetTradeKeyLossLimit(0))
+    publish_price(shared_localnet, client, market, "990")
+    wait_until(lambda: client.fetch_account().positions[0].size == 10_000, "the first firing fills the owner's lots")
+    client.execute_actions(furrow.CancelAll(), key=other).raise_for_rejection()
+    client.execute_actions(furrow.SetTradeKeyLossLimit(1_000_000)).raise_for_rejection()
+    publish_price(shared_localnet, client, market, "985")
+    assert wait_until(lambda: client.fetch_order(7), "the second firing rests").resting_quantity == 10_000
+    open_quantity = client.fetch_order_status(7).filled_quantity
+    client.execute_actions(furrow.CancelOrder(7)).raise_for_rejection()
+    assert client.fetch_order_status(7).filled_quantity == 10_000
+    if open_quantity != 10_000:
+        pytest.fail(f"filled_quantity was {open_quantity} while the order rested; expected 10000")
 
 
 def test_fired_limit_order_rests_under_its_id_and_one_without_margin_is_rejected(shared_localnet, client):

@@ -5,9 +5,11 @@ import shutil
 
 import pytest
 
+import furrow
 from localnet import REPOSITORY_DIRECTORY, TIMEOUT_S, run_command, wait_until
 from python_client_support import list_endpoints
 from test_python_pruning import SETTINGS, is_pruned, restart_validators
+from test_trigger_orders import publish_price
 
 PACKAGE_DIRECTORY = REPOSITORY_DIRECTORY / "clients/typescript"
 TRADING_SCRIPT = """
@@ -69,13 +71,30 @@ def test_localnet_tests_pass(name, fixture_name, request, monkeypatch):
     run_command("node", "--test-reporter=spec", PACKAGE_DIRECTORY / f"test/localnet/{name}.test.js")
 
 
+def fill_half_of_stop_loss(localnet, maker_file, key_file, is_first_firing):
+    """Each call fires the stop-loss 7 of a position of 1 in market 1 once."""
+    maker_key, price = furrow.load_key(maker_file), "989" if is_first_firing else "988"
+    with furrow.BlockingClient(list_endpoints(localnet), localnet.genesis_file, furrow.load_key(key_file)) as client:
+        market = client.get_market(1)
+        if is_first_firing:
+            client.execute_actions(market.make_order("sell", "1000", "1"), key=maker_key).raise_for_rejection()
+            stop_loss = market.make_trigger_order("stop_loss", "sell", "990", client_order_id=7)
+            client.execute_actions(market.make_order("buy", "1000", "1"), stop_loss).raise_for_rejection()
+        client.execute_actions(market.make_order("buy", "985", "0.5"), key=maker_key).raise_for_rejection()
+        publish_price(localnet, client, market, price)
+        expected_sizes = [5_000] if is_first_firing else []
+        wait_until(lambda: [row.size for row in client.fetch_account().positions] == expected_sizes, "it fills")
+        localnet.wait_until_ready(client.fetch_account().height)
+
+
 def test_ccxt_class_reads_the_retained_history(start_localnet, monkeypatch):
     localnet = start_localnet(*(f"--set={setting}" for setting in SETTINGS))
-    maker_file, taker_file = (localnet.create_funded_key(name) for name in ("maker", "pruned"))
+    maker_file, taker_file, stop_file = (localnet.create_funded_key(name) for name in ("maker", "pruned", "stop-loss"))
     for key_file, side, price in (maker_file, "sell", 1000), (taker_file, "buy", 1000), (taker_file, "buy", 900):
         localnet.run_client(
             "order", "place", "--key", key_file, "--market", 0, "--side", side, "--price", price, "--quantity", 1
         )
+    fill_half_of_stop_loss(localnet, maker_file, stop_file, is_first_firing=True)
     height = max(validator.get_committed_height() for validator in localnet.validators)
     for validator in localnet.validators:
         validator.command.append("--set=storage.retention_age_s=1")
@@ -84,6 +103,7 @@ def test_ccxt_class_reads_the_retained_history(start_localnet, monkeypatch):
     for validator in localnet.validators:
         validator.command.pop()
     restart_validators(localnet)
+    fill_half_of_stop_loss(localnet, maker_file, stop_file, is_first_firing=False)
     monkeypatch.setenv("FURROW_LOCALNET", str(localnet.directory))
     run_command("node", "--test-reporter=spec", PACKAGE_DIRECTORY / "test/localnet/ccxt-pruning.test.js")
 

@@ -1,5 +1,6 @@
 #include "execution/margin_error_guess.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -48,6 +49,12 @@ TEST(MarginErrorGuessTest, FindsEveryCombinationOfAFewAccounts) {
   for (std::uint32_t number = 0; number < 4 * 4 * 4 * 4; ++number)
     EXPECT_NE(count_guesses({{3, number % 4}, {3, number / 4 % 4}, {3, number / 16 % 4}, {3, number / 64}}), 0)
         << number;
+}
+
+// Expected to fail: a known issue. Without the certified results, the guesses are a product over the accounts.
+TEST(MarginErrorGuessTest, FindsLongPrefixesOfTwoAccountsWithoutTheResults) {
+  const std::size_t guess_count = count_guesses({{202, 101}, {202, 101}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(guess_count, 0), "guess_count");
 }
 
 // An action has an event that names its first failed check, unless `has_event` is false.

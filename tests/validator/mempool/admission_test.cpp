@@ -1,5 +1,7 @@
 #include "mempool/entry/admission.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "mempool/entry/submission_queue.h"
 #include "mempool_fixture.h"
 
@@ -217,6 +219,41 @@ TEST_F(AdmissionTest, ManySignersTakeNeitherAnotherAddressesNorAnotherAccountsSh
   for (std::uint8_t owner = 3; owner < 200; ++owner) std::ignore = submit_cancel(1, owner, 1'000);
   EXPECT_EQ(submit_cancel(1, 200, 3'000), ErrorCode::overloaded);
   EXPECT_EQ(submit_cancel(2, 200, 3'000), std::nullopt);
+}
+
+// The tests are expected to fail: a known issue. A new address looks like one more address of the attacker.
+class ExhaustedReserveTest : public AdmissionTest {
+ protected:
+  static constexpr std::size_t kAttackerAddressCount = 200;
+
+  std::optional<ErrorCode> submit_cancel(std::size_t address_hash, RequestPriority priority) {
+    const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000 + ++counter);
+    const Bytes bytes(1'000, static_cast<std::uint8_t>(address_hash));
+    return submit_entry({.request = {id, bytes}, .priority = priority, .address_hash = address_hash});
+  }
+  void exhaust_reserve(RequestPriority priority) {
+    for (std::size_t address_hash = 1; address_hash <= kAttackerAddressCount; ++address_hash)
+      std::ignore = submit_cancel(address_hash, priority);
+  }
+};
+
+TEST_F(ExhaustedReserveTest, ManyAddressesLeaveAnotherItsCancel) {
+  for (int count = 0; count < 60; ++count) ASSERT_FALSE(submit_request(10'000));
+  for (const PeerIndex author : {1, 1, 2, 2, 3}) receive_batch(make_batch(author, 250'000));
+  exhaust_reserve(RequestPriority::cancel);
+  const auto refusal = submit_cancel(kAttackerAddressCount + 1, RequestPriority::cancel);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(refusal, ErrorCode::overloaded), "overloaded");
+  // The refusals end within a second of the attack.
+  driver.advance_time(1s);
+  EXPECT_EQ(submit_cancel(kAttackerAddressCount + 1, RequestPriority::cancel), std::nullopt);
+}
+
+TEST_F(ExhaustedReserveTest, ManyAddressesLeaveAnotherItsUnmatchedCancelOnANearlyFullDisk) {
+  driver.deliver_message(DiskStatus{.is_nearly_full = true});
+  exhaust_reserve(RequestPriority::unmatched_cancel);
+  const auto refusal = submit_cancel(kAttackerAddressCount + 1, RequestPriority::unmatched_cancel);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(refusal, ErrorCode::disk_full), "disk_full");
+  EXPECT_EQ(submit_cancel(kAttackerAddressCount + 1, RequestPriority::cancel), std::nullopt);
 }
 
 TEST_F(AdmissionTest, ReservesRemainWhenOtherAuthorsOverfillTheWindow) {

@@ -135,6 +135,39 @@ test("concurrent cancels of unseen orders share one download of all orders, only
   assert.equal(downloadMock.mock.callCount(), 2);
 });
 
+test("a false endpoint hides no new order from the symbol check", async (context) => {
+  const other = await openFundedExchange(context);
+  const exchange = openExchange(context, { privateKey: other.privateKey });
+  await exchange.loadMarkets();
+  const { fetchAccount, fetchOpenOrders } = Client.prototype;
+  const fetchOriginal = fetch;
+  context.mock.method(globalThis, "fetch", async (url, init) =>
+    url.includes("/orders/7")
+      ? Response.json({ code: "not_found", message: "" }, { status: 404 })
+      : fetchOriginal(url, init),
+  );
+  // The download for the cancel of order 6 predates order 7, and ends after the second cancel has fetched the account.
+  let [hasOldOrders, hasNewAccount] = [false, false];
+  context.mock.method(Client.prototype, "fetchOpenOrders", async function () {
+    const openOrders = await fetchOpenOrders.call(this);
+    hasOldOrders = true;
+    while (!hasNewAccount) await setTimeout(10);
+    return openOrders;
+  });
+  const firstCancel = exchange.cancelOrder("6", SYMBOL).catch(() => (hasOldOrders = true));
+  while (!hasOldOrders) await setTimeout(10);
+  await other.createLimitBuyOrder(SYMBOL, 1, 900, { clientOrderId: 7 });
+  context.mock.method(Client.prototype, "fetchAccount", function () {
+    return fetchAccount.call(this).finally(() => (hasNewAccount = true));
+  });
+  const outcome = await exchange.cancelOrder("7", OTHER_SYMBOL).catch((error) => error);
+  hasNewAccount = true;
+  await firstCancel;
+  await context.test("the cancel is refused", { todo: "a known issue: a shared download can predate the call" }, () =>
+    assert.ok(outcome instanceof ccxt.InvalidOrder),
+  );
+});
+
 test("a rejected duplicate id does not permit a cancel in its market", async (context) => {
   const exchange = await openFundedExchange(context);
   exchange.options.settings = { ...options.settings, failoverTimeoutMs: 30_000 };
