@@ -445,6 +445,9 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [cancels-waited-with-action-on-full-disks](bugs/cancels-waited-with-action-on-full-disks.md) | On nearly full disks, cancels waited for the other action of their request |
 | [slow-clock-superseded-restarted-session](bugs/slow-clock-superseded-restarted-session.md) | After a restart on a slower clock, cancels were superseded |
 | [isolated-margin-after-refusal-or-concurrent-close](bugs/isolated-margin-after-refusal-or-concurrent-close.md) | A refused isolated order kept its margin, and a close reported margin that had returned |
+| [command-took-back-margin-after-an-unknown-outcome](bugs/command-took-back-margin-after-an-unknown-outcome.md) | The command line took back an isolated margin after an unknown outcome |
+| [status-of-a-trigger-orders-id](bugs/status-of-a-trigger-orders-id.md) | The status by client order id omits waiting trigger orders and a resting order's earlier firings |
+| [market-cancels-sort-without-a-budget](bugs/market-cancels-sort-without-a-budget.md) | Cancels of one market sort many accounts' orders in one block |
 | [rearmed-stop-loss-status-omitted-fills](bugs/rearmed-stop-loss-status-omitted-fills.md) | A stop-loss's status omitted the fills of its earlier firings |
 | [typescript-stream-stopped-at-pruned-heights](bugs/typescript-stream-stopped-at-pruned-heights.md) | TypeScript's streams could not pass pruned heights |
 | [ccxt-believed-one-endpoints-order-status](bugs/ccxt-believed-one-endpoints-order-status.md) | One false endpoint made ccxt deny an open order, or report it as filled |
