@@ -11,6 +11,7 @@ import pytest
 import furrow
 from furrow import session_numbers
 from furrow.account_queue import SESSION_CHANGE_TIMEOUT_S, AccountQueue
+from furrow.payload import ALL_ORDERS
 from furrow.requests import RequestDraft, sign_drafts
 from furrow.restart_barrier import RestartBarrier
 from furrow.session import Clock, SessionOptions
@@ -436,6 +437,15 @@ def test_schedule_of_a_revocation_releases_the_cancels_before_it():
     _, cancel, revocation = [client.submit_actions(action) for action in (SCHEDULE, CANCEL, REVOCATION)]
     check_void_cancels(client, (furrow.CancelOrder, 1))
     assert (decode_current(cancel).after, decode_current(revocation).actions) == (0, [REVOCATION, SCHEDULE])
+
+
+@pytest.mark.parametrize("action", [REVOCATION, CANCEL_ALL])
+def test_later_schedule_does_not_fail_a_request_with_an_appended_one(action):
+    client = ModelClient()
+    _, submission, *_ = [client.submit_actions(entry) for entry in (SCHEDULE, action, SCHEDULE, SCHEDULE)]
+    check_void_cancels(client, ALL_ORDERS)
+    assert not submission.is_abandoned
+    assert (decode_current(submission).after, decode_current(submission).actions) == (0, [action, SCHEDULE])
 
 
 def test_cancel_all_is_not_void_while_a_key_awaits_its_revocation():

@@ -48,7 +48,12 @@ def remove_void_cancels(submissions: list[Submission], open_scopes: set[CancelSc
         can_cancel_triggers = ALL_ORDERS in submission.cancel_scopes and ANY_TRIGGER_ORDER in open_scopes
         if not (has_pending_revocation or (revocations and can_cancel_triggers)):
             void_scopes |= (revocations | {ALL_ORDERS}) - open_scopes
-        if last_schedules.get(submission.session) is not submission:
+        # Removing only an appended schedule would report a failure, and still execute all of the caller's actions.
+        is_appended = submission.request.appended_action_index is not None
+        keeps_schedule = (
+            is_appended and not submission.is_abandoned and void_scopes.isdisjoint(submission.cancel_scopes)
+        )
+        if last_schedules.get(submission.session) is not submission and not keeps_schedule:
             void_scopes.add(SCHEDULE)
         submission.remove_void_cancels(void_scopes.__contains__, VOID_REASON)
 

@@ -67,6 +67,10 @@ export function removeVoidCancels(checkable: Submission[], targets: CancelTarget
       return (keepsBoth && (isRevocation(cancel) || isCancelAll(cancel))) || hasTarget(cancel, targets);
     });
     if (cancels.length === submission.cancels.length) continue;
+    // Removing only an appended schedule would report a failure, and still execute all of the caller's actions.
+    const { actions, callerActionCount } = submission.payload;
+    const keepsCallerActions = actions.slice(0, callerActionCount).every((action) => cancels.includes(action));
+    if (keepsCallerActions && !submission.abandonReason) continue;
     submission.abandonReason ??= "it lacked allowance, and its cancels name no open order or trade key";
     submission.cancels = cancels;
   }

@@ -99,6 +99,18 @@ test("a revocation waits for no request that needs allowance, and keeps a later 
   assert.deepEqual(listRemainingCancels(false, [revocation], [CANCEL_ALL], [ORDER]), [[revocation], [CANCEL_ALL], []]);
 });
 
+test("a later schedule does not fail a request with an appended one", () => {
+  const revocation = { type: "revoke_trade_key", tradeKey: new Uint8Array(32) };
+  const schedule = { type: "schedule_cancel_all", deadlineMs: 1n };
+  const targets = { timeMs: 2000, tradeKeys: new Set(["00".repeat(32)]), hasCancelAllTarget: true };
+  for (const action of [revocation, CANCEL_ALL]) {
+    const payloads = [new Payload([action, schedule], 1), new Payload([schedule])];
+    const submissions = payloads.map((payload) => new Submission(payload, 0, 3000, 60_000, () => {}));
+    removeVoidCancels(submissions, targets, 2000);
+    assert.deepEqual([submissions[0].abandonReason, submissions[0].cancels], [undefined, [action, schedule]]);
+  }
+});
+
 test("a payment keeps its bytes, and an order gets new ones without a later expiry", () => {
   const { session, versions } = startSession([{ type: "fund_insurance", amount: 1n }], [ORDER]);
   const [payment, order] = session.renewVersions(makeClock(500));
