@@ -330,6 +330,8 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [skipped-requests-refused-all-clients](bugs/skipped-requests-refused-all-clients.md) | One client's skipped requests got every order refused |
 | [slow-leader-collapsed-the-admission-window](bugs/slow-leader-collapsed-the-admission-window.md) | One slow leader collapsed the admission window |
 | [slow-links-expired-accepted-orders](bugs/slow-links-expired-accepted-orders.md) | Accepted orders expired in bulk behind slow links |
+| [two-slow-links-refuse-orders](bugs/two-slow-links-refuse-orders.md) | A validator with two of three links slow refuses its clients' orders |
+| [goodput-falls-far-below-the-usual-load](bugs/goodput-falls-far-below-the-usual-load.md) | Goodput falls under overload if the capacity is far below the usual load |
 | [slow-receipt-peer](bugs/slow-receipt-peer.md) | A slow peer kept serving receipts, and large receipts were not served |
 | [snapshot-discarded-replayed-blocks](bugs/snapshot-discarded-replayed-blocks.md) | A snapshot below the end of the stored log stopped the catch-up |
 | [snapshot-download-skipped-lost-results](bugs/snapshot-download-skipped-lost-results.md) | A snapshot download skipped the replay that lost results needed |
