@@ -248,6 +248,24 @@ TEST_F(ExhaustedReserveTest, ManyAddressesLeaveAnotherItsCancel) {
   EXPECT_EQ(submit_cancel(kAttackerAddressCount + 1, RequestPriority::cancel), std::nullopt);
 }
 
+TEST_F(ExhaustedReserveTest, OneAddressLeavesAnotherAtTheSameFollowerItsCancel) {
+  constexpr PeerIndex kFollower = 7;
+  const auto forward_cancel = [&](std::size_t address_hash, std::uint8_t signer) {
+    const RequestId id = make_request_id({}, driver.now.unix_ms + 10'000 + ++counter);
+    const SubmitRequests::Entry entry{
+        .request = {id, Bytes(1'000, signer)}, .priority = RequestPriority::cancel, .address_hash = address_hash};
+    driver.deliver_message(SubmitRequests{++counter, {entry}, kFollower});
+    return take_sent<ForwardingResult>().back().message.refusals.at(0);
+  };
+  driver.deliver_message(LinkChanged{kFollower, true});
+  for (int count = 0; count < 60; ++count) ASSERT_FALSE(submit_request(10'000));
+  for (const PeerIndex author : {1, 1, 2, 2, 3}) receive_batch(make_batch(author, 250'000));
+  for (std::uint8_t signer = 1; signer < 200; ++signer) std::ignore = forward_cancel(1, signer);
+  const auto refusal = forward_cancel(2, 200);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(refusal, ErrorCode::overloaded), "overloaded");
+  EXPECT_EQ(submit_cancel(2, RequestPriority::cancel), std::nullopt);
+}
+
 TEST_F(ExhaustedReserveTest, ManyAddressesLeaveAnotherItsUnmatchedCancelOnANearlyFullDisk) {
   driver.deliver_message(DiskStatus{.is_nearly_full = true});
   exhaust_reserve(RequestPriority::unmatched_cancel);

@@ -407,6 +407,13 @@ TEST_F(SignerLimitTest, ThousandsOfAccountsAndAddressesLeaveANewClientItsLargeRe
                           "rate_limited");
 }
 
+// Expected to fail, for the same reason.
+TEST_F(SignerLimitTest, ThousandsOfAccountsAndAddressesLeaveANewClientItsSingleOrders) {
+  drain_balance(20'000, [](SubmitRequests::Entry& entry) { entry.funded_action_count = UINT32_MAX; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(submit_entry(make_entry(kTrader + 1, 200)), ErrorCode::rate_limited),
+                          "rate_limited");
+}
+
 TEST_F(SignerLimitTest, TradeKeysShareTheirAccountsDebtWhichBlocksNoRevocation) {
   report_balance(SignerLimiter::kReserveBytes);
   std::uint64_t key = 1;
