@@ -4,7 +4,13 @@ import type * as ccxt from "ccxt";
 import { bytesToHex } from "../encoding/bytes.js";
 import type { TriggerOrderInfo } from "../encoding/records.js";
 import { HistoryUnavailableError } from "../errors.js";
-import { iterateStatement, type OrderRecord, type TimeRange, type TriggerRecord } from "../queries/unverified.js";
+import {
+  fetchOrderStatus,
+  iterateStatement,
+  type OrderRecord,
+  type TimeRange,
+  type TriggerRecord,
+} from "../queries/unverified.js";
 import type { Account } from "../state/results.js";
 import type { Context } from "./connection.js";
 import type { EarlierFills, OrderFields } from "./converter.js";
@@ -153,9 +159,14 @@ export function loadEarlierFirings(context: Context, account: Account, triggers:
   return loadFirings(context, account, triggers, (trigger) => listEarlierFirings(context.orders, trigger) !== null);
 }
 
+/** True if the pruned history can hold a firing before the cached ones. */
+function canHavePrunedFiring(cache: OrderCache, trigger: TriggerOrderInfo): boolean {
+  return cache.prunedTriggerIds.has((listEarlierFirings(cache, trigger)?.at(-1)?.order ?? trigger).triggerId);
+}
+
 function sumEarlierFills(cache: OrderCache, trigger: TriggerOrderInfo): EarlierFills | null {
   const firings = listEarlierFirings(cache, trigger);
-  if (!firings) return null;
+  if (!firings || canHavePrunedFiring(cache, trigger)) return null;
   const fills: EarlierFills = { quantity: 0n, notional: 0n };
   for (const { orderId, filledQuantity } of firings.filter((firing) => firing.filledQuantity > 0n)) {
     const notional = cache.firingNotionals.get(orderId ?? 0n) ?? null;
@@ -174,17 +185,18 @@ export function convertTrigger(
 ): ccxt.Order {
   const { converter, orders: cache } = context;
   const { triggerId } = listEarlierFirings(cache, trigger)?.at(-1)?.order ?? trigger;
-  const cachedFills = cache.prunedTriggerIds.has(triggerId) ? null : sumEarlierFills(cache, trigger);
   return converter.convertTriggerOrder(
     trigger,
     status,
     cache.triggerTimesMs.get(triggerId),
-    fills === undefined ? cachedFills : fills,
+    fills === undefined ? sumEarlierFills(cache, trigger) : fills,
   );
 }
 
 /** Returns the order that `trigger` has placed, with the cached fills of its earlier firings. */
 export function addEarlierFills(cache: OrderCache, order: OrderFields, trigger?: TriggerOrderInfo): OrderFields {
+  if (trigger && canHavePrunedFiring(cache, trigger))
+    return { ...order, filledQuantity: null, originalQuantity: null, filledNotional: null };
   const fills = trigger && sumEarlierFills(cache, trigger);
   if (!fills?.quantity) return order;
   const addAmounts = (first: bigint | null | undefined, second: bigint | null) =>
@@ -195,6 +207,17 @@ export function addEarlierFills(cache: OrderCache, order: OrderFields, trigger?:
     originalQuantity: addAmounts(order.originalQuantity, fills.quantity),
     filledNotional: addAmounts(order.filledNotional, fills.notional),
   };
+}
+
+/** Like `addEarlierFills`. Only a closed order's status shows that the pruned history has none of its firings. */
+async function loadTotals(context: Context, order: OrderRecord, trigger: TriggerOrderInfo): Promise<OrderFields> {
+  const { client, orders: cache } = context;
+  const fields = addEarlierFills(cache, order, trigger);
+  if (!client.owner || order.status === "open" || !canHavePrunedFiring(cache, trigger)) return fields;
+  const path = `/v1/accounts/${bytesToHex(client.owner)}/orders/${order.clientOrderId}`;
+  const status = await fetchOrderStatus(client.endpoints, path);
+  if (status?.orderId !== order.orderId) return fields;
+  return { ...fields, filledQuantity: status.filledQuantity, filledNotional: status.filledNotional };
 }
 
 /** Converts the row of an order that `trigger` has placed. It returns no element if a later row continues the order. */
@@ -230,7 +253,7 @@ export async function convertFiredOrder(
 
   const { last, hasLaterRow } = findLastTrigger();
   if (hasLaterRow) return [];
-  if (last === trigger || !isWaiting(last)) return [converter.convertOrder(addEarlierFills(cache, order, trigger))];
+  if (last === trigger || !isWaiting(last)) return [converter.convertOrder(await loadTotals(context, order, trigger))];
   // The row keeps its own time, by which the pages are ordered.
   return [{ ...convertTrigger(context, last, "open"), ...converter.convertTime(order.createdTimeMs) }];
 }

@@ -41,14 +41,13 @@ test("retained trades and orders are served, and a pruned range is refused with 
   await assert.rejects(taker.editOrder(id, SYMBOL, "limit", "sell", 1, 950), ccxt.OrderNotFound);
 });
 
-test("a list's row of a stop-loss omits no pruned fills", async (context) => {
+test("the totals of a stop-loss omit no pruned fills", async (context) => {
   // Half of this account's stop-loss has filled in a pruned firing, and half in a retained one.
   const exchange = openExchange(context, { privateKey: JSON.parse(readLocalnetFile("stop-loss.key")).private_key });
   const [order] = await exchange.fetchClosedOrders("M1/USD:USD");
-  assert.ok([undefined, 0.5, 1].includes(order.filled));
-  await context.test("filled is whole or undefined", { todo: "a known issue: no record shows a pruned firing" }, () =>
-    assert.notEqual(order.filled, 0.5),
-  );
+  const unknownTotals = { status: "closed", filled: undefined, amount: undefined, cost: undefined };
+  assertMembers(await exchange.fetchOrder(order.id), unknownTotals);
+  assertMembers(order, unknownTotals);
 });
 
 test("a stream passes over pruned heights only if they had none of its events", async (context) => {

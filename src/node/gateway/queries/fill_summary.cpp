@@ -93,6 +93,11 @@ class FiringTrace {
   bool operator==(const FiringTrace&) const = default;
   [[nodiscard]] bool is_complete() const { return stage_ == Stage::complete; }
   [[nodiscard]] bool has_earlier_firing() const { return has_earlier_firing_; }
+  // True if the events that were not applied can show a firing. Only a reduce-only trigger order is armed again.
+  [[nodiscard]] bool can_omit_firing() const {
+    if (stage_ == Stage::complete) return false;
+    return has_earlier_firing_ || stage_ == Stage::creation || (stage_ == Stage::placement && is_reduce_only_);
+  }
   // Of the earlier firings.
   [[nodiscard]] std::uint64_t get_filled_lots() const { return filled_lots_; }
   [[nodiscard]] Notional get_notional() const { return notional_; }
@@ -130,9 +135,17 @@ class FiringTrace {
   }
 
   void apply_event(const exchange::TriggerOrderFired& fired) {
-    if (stage_ != Stage::firing || fired.order.client_order_id != order_.client_order_id) return;
-    trigger_id_ = fired.order.trigger_id;
-    stage_ = Stage::placement;
+    if (stage_ == Stage::firing && fired.order.client_order_id == order_.client_order_id) {
+      trigger_id_ = fired.order.trigger_id;
+      stage_ = Stage::placement;
+    }
+    apply_trigger_end(fired.order);
+  }
+
+  void apply_event(const exchange::TriggerOrderCancelled& cancelled) { apply_trigger_end(cancelled.order); }
+
+  void apply_trigger_end(const exchange::TriggerOrderInfo& trigger) {
+    if (trigger.trigger_id == trigger_id_) is_reduce_only_ = trigger.is_reduce_only;
   }
 
   void apply_event(const exchange::TriggerOrderPlaced& placed) {
@@ -153,6 +166,7 @@ class FiringTrace {
   exchange::TriggerId trigger_id_;
   Stage stage_;
   bool has_earlier_firing_ = false;
+  bool is_reduce_only_ = true;  // Of the trigger order `trigger_id_`, and true while that is unknown.
   std::uint64_t filled_lots_ = 0;
   Notional notional_ = 0;
 };
@@ -195,12 +209,12 @@ void add_earlier_firings(ResultsReader& reader, ClosedClientOrder& closed, FillS
     trace.apply_events(filter_events((*block)->results->pages, {StreamKey::Kind::account, order.account.value}).events);
     if (trace == previous_trace) search.refund_collision(**block);
   }
-  if (!trace.has_earlier_firing()) return;
-  if (!trace.is_complete()) {
+  if (trace.can_omit_firing()) {
     order.filled_quantity.reset();
     summary = {};
     return;
   }
+  if (!trace.has_earlier_firing()) return;
   order.filled_quantity->value += trace.get_filled_lots();
   if (!summary.filled_notional) return;
   summary = make_fill_summary(static_cast<Notional>(*summary.filled_notional) + trace.get_notional(),

@@ -19,7 +19,7 @@ struct FillSummary {
                                             std::span<const exchange::Event> later_events = {});
 
 // The chain arms a fired trigger order again for its remainder, under the same client order id. This adds the fills of
-// such earlier firings to `closed` and `summary`, or clears their totals if the history shows only a part of the
+// such earlier firings to `closed` and `summary`, or clears their totals if the history can lack one of the
 // firings. Blocks on the disk.
 void add_earlier_firings(ResultsReader& reader, ClosedClientOrder& closed, FillSummary& summary);
 
