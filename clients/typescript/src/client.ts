@@ -15,7 +15,7 @@ import { type Block, fetchAccountKey, fetchBlock } from "./queries/blocks.js";
 import { EpochDownloader } from "./queries/epochs.js";
 import { iterateFills, iterateTrades } from "./queries/history.js";
 import { findLatestOrder } from "./queries/order-status.js";
-import { fetchAccountProof, fetchState } from "./queries/state.js";
+import { fetchAccountProof, fetchState, refreshAccount } from "./queries/state.js";
 import * as unverified from "./queries/unverified.js";
 import type { Result } from "./requests/outcomes.js";
 import { Submitter } from "./requests/submitter.js";
@@ -276,7 +276,7 @@ export class Client {
       clientOrderId,
       account,
       () => unverified.fetchOrderStatus(this.endpoints, `${formatAccountPath(owner)}/orders/${clientOrderId}`),
-      async () => (await this.fetchAccountProof(account.owner, true)) ?? account,
+      () => refreshAccount(this.endpoints, account),
     );
     return latest.trigger ? unverified.describeWaitingOrder(latest.account, latest.trigger) : latest.status;
   }

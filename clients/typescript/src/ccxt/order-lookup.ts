@@ -6,7 +6,7 @@ import type { TriggerOrderInfo } from "../encoding/records.js";
 import { HistoryUnavailableError, UnavailableError } from "../errors.js";
 import { fetchJson, formatUrl, type Parameters } from "../network/http.js";
 import { findLatestOrder } from "../queries/order-status.js";
-import { fetchOpenOrder } from "../queries/state.js";
+import { fetchOpenOrder, refreshAccount } from "../queries/state.js";
 import { fetchOrderStatus, type OrderStatus } from "../queries/unverified.js";
 import type { Account, Order } from "../state/results.js";
 import { fetchConfirmedStatus } from "./confirmed-status.js";
@@ -200,7 +200,7 @@ export async function fetchLatestOrder(context: Context, clientOrderId: bigint):
     clientOrderId,
     firstAccount,
     () => fetchConfirmedStatus(client.endpoints, firstAccount.owner, clientOrderId),
-    () => context.fetchOwnAccount(true),
+    () => refreshAccount(client.endpoints, firstAccount),
   );
   const loadTrigger = async (
     order: TriggerOrderInfo,

@@ -26,27 +26,33 @@ const MAX_CONCURRENT_PARTS_DURATION_MS = 5000;
 
 export type Query = AccountQuery | BookQuery | ClientOrderQuery | MarketQuery | TotalsQuery;
 
+interface StateOptions {
+  isLatest?: boolean;
+  allowStalled?: boolean;
+  signal?: AbortSignal;
+}
+
 /**
  * Returns what `evaluate` reads from a current state at or above the highest verified height. If `evaluate` throws,
  * another endpoint is asked. With `isLatest`, and while no height is verified, the node first polls a quorum for the
- * latest commit.
+ * latest commit. With `allowStalled`, it omits that poll during a halt.
  */
 export function fetchState<T>(
   endpoints: Endpoints,
   query: Query,
   evaluate: (state: ProvenState) => T,
-  { isLatest = false, signal: querySignal }: { isLatest?: boolean; signal?: AbortSignal } = {},
+  { isLatest = false, allowStalled = !isLatest, signal: querySignal }: StateOptions = {},
 ): Promise<T> {
-  const parameters = makeStateParameters(endpoints, isLatest);
+  const parameters = makeStateParameters(endpoints, isLatest, allowStalled);
   return endpoints.runHedged(
     async (url, signal) => evaluate(await fetchStateFrom(endpoints, url, query, parameters, signal)),
     querySignal,
   );
 }
 
-function makeStateParameters(endpoints: Endpoints, isLatest: boolean) {
+function makeStateParameters(endpoints: Endpoints, isLatest: boolean, allowStalled: boolean) {
   const minHeight = endpoints.verifier.head.height;
-  return { min_height: minHeight, latest: isLatest || minHeight === 0n, allow_stalled: !isLatest };
+  return { min_height: minHeight, latest: isLatest || minHeight === 0n, allow_stalled: allowStalled };
 }
 
 /** Returns a proven resting order. Null is one endpoint's unverified `not_found`. */
@@ -63,7 +69,7 @@ export async function fetchOpenOrderFrom(
 ): Promise<Order | null> {
   const [query, parameters] = [
     { type: "client_order", key, clientOrderId } as const,
-    makeStateParameters(endpoints, false),
+    makeStateParameters(endpoints, false, true),
   ];
   const state = await allowNotFound(fetchStateFrom(endpoints, url, query, parameters, signal));
   return state?.readOpenOrder(key, clientOrderId) ?? null;
@@ -73,6 +79,13 @@ export async function fetchOpenOrderFrom(
 export function fetchAccountProof(endpoints: Endpoints, key: Uint8Array, isLatest: boolean): Promise<Account | null> {
   const query = { type: "account", key, includeOrders: false } as const;
   return fetchState(endpoints, query, (state) => state.findAccount(key), { isLatest });
+}
+
+/** Returns the latest state of `account`, or during a halt the last one. Use it only for answers, never for actions. */
+export async function refreshAccount(endpoints: Endpoints, account: Account): Promise<Account> {
+  const query = { type: "account", key: account.owner, includeOrders: false } as const;
+  const options = { isLatest: true, allowStalled: true };
+  return (await fetchState(endpoints, query, (state) => state.findAccount(query.key), options)) ?? account;
 }
 
 /** Fetches and verifies all parts of one endpoint's proof. */

@@ -3,6 +3,16 @@ import { test } from "node:test";
 import { RequestFailedError } from "../../dist/index.js";
 import { openFundedClient, readEvents, validators } from "./support.js";
 
+test("the status of a closed order needs no poll of a quorum during a halt", async (context) => {
+  const client = await openFundedClient(context);
+  const order = client.getMarket(0).makeOrder("buy", "990", "0.1");
+  await client.executeActions(order, { type: "cancel_all" });
+  const { mock } = context.mock.method(globalThis, "fetch");
+  assert.equal((await client.fetchOrderStatus(order.clientOrderId)).status, "cancelled");
+  const polls = mock.calls.map((call) => String(call.arguments[0])).filter((url) => url.includes("latest=true"));
+  assert.deepEqual(new Set(polls.map((url) => url.includes("allow_stalled=true"))), new Set([true]));
+});
+
 for (const signal of ["SIGSTOP", "SIGKILL"]) {
   test(`outcomes, the stream and the state agree after ${signal} of the endpoint in use`, async (context) => {
     const client = await openFundedClient(context);
