@@ -15,4 +15,4 @@ A status query by id was tried first. It bounds only a stop-loss whose id is unu
 
 **Cost.** Beyond 1,000 records, two round trips for each fired stop-loss in a list. On pruning nodes, `filled` is undefined for each waiting stop-loss that another instance has placed. A history that needs longer than `timeout` needs a narrower range or a retry.
 
-**Not fixed.** A list's row of a fired stop-loss omits the fills of pruned firings. No record tells whether there were any, so the alternative is an undefined `filled` for every such row on a pruning node.
+**Fixed later.** A list's row of a fired stop-loss [omitted the fills of pruned firings](stop-loss-totals-omitted-pruned-firings.md).
