@@ -16,7 +16,7 @@ from furrow.requests import RequestDraft, sign_drafts
 from furrow.restart_barrier import RestartBarrier
 from furrow.session import Clock, SessionOptions
 from furrow.submission import make_submission
-from furrow.void_cancels import ANY_TRIGGER_ORDER, remove_void_cancels, select_earlier_submissions
+from furrow.void_cancels import ANY_TRIGGER_ORDER, read_open_scopes, remove_void_cancels, select_earlier_submissions
 from request_order_checker import Execution, Report, check_request_order, decode_session_request
 
 CHAIN_ID = bytes(32)
@@ -453,6 +453,32 @@ def test_cancel_all_is_not_void_while_a_key_awaits_its_revocation():
     *submissions, _ = [client.submit_actions(action) for action in (REVOCATION, CANCEL_ALL, BID)]
     check_void_cancels(client)
     assert not any(entry.is_abandoned for entry in submissions)
+
+
+def test_cancel_all_is_not_void_in_a_state_from_before_an_executed_revocation():
+    client = ModelClient()
+    revocation, cancel_all, _ = [client.submit_actions(action) for action in (REVOCATION, CANCEL_ALL, BID)]
+    checkable = client.queue.list_checkable_cancels(client.time_ms)
+    client.apply_receipt(revocation, previous_number=0)
+    remove_void_cancels(checkable, {(furrow.RevokeTradeKey, TRADE_KEY.public_key)})
+    assert not cancel_all.is_abandoned
+
+
+@pytest.mark.parametrize(
+    "is_reduce_only",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="its cancel is neither free nor void"))],
+)
+def test_revocation_waits_for_no_market_cancel_beside_a_trigger_order(is_reduce_only):
+    trigger = SimpleNamespace(client_order_id=1, market=0, is_reduce_only=is_reduce_only)
+    account = SimpleNamespace(trigger_orders=[trigger], trade_keys=[])
+    state = SimpleNamespace(find_account=lambda _: account, read_open_orders=lambda _: [])
+    open_scopes = read_open_scopes(state, OWNER_KEY.public_key)
+    assert (furrow.CancelTriggerOrder, 1) in open_scopes
+    client = ModelClient()
+    client.submit_actions(furrow.CancelAllInMarket(0), CANCEL)
+    revocation = client.submit_actions(REVOCATION)
+    check_void_cancels(client, *open_scopes)
+    assert decode_current(revocation).after == 0
 
 
 def test_void_cancel_of_another_key_delays_an_order_and_no_cancel():

@@ -20,30 +20,32 @@ ANY_TRIGGER_ORDER: CancelScope = (CancelTriggerOrder, None)
 
 
 def read_open_scopes(state: ProvenState, account_key: bytes) -> set[CancelScope]:
-    """Returns the scopes that have an order or a trade key, or will have one once a trigger order fires."""
+    """Returns the scopes that have an order or a trade key, or will have one once an opening trigger order fires."""
     account, scopes = state.find_account(account_key), set[CancelScope]()
     orders = state.read_open_orders(account_key)
     scopes.update((CancelOrderById, order.order_id) for order in orders)
-    for entry in orders + (account.trigger_orders if account else []):
+    triggers = account.trigger_orders if account else []
+    for entry in orders + [trigger for trigger in triggers if not trigger.is_reduce_only]:
         scopes |= {(CancelOrder, entry.client_order_id), (CancelTriggerOrder, entry.client_order_id)}
-        scopes.add((CancelAllInMarket, entry.market))
-    if account and account.trigger_orders:
-        scopes.add(ANY_TRIGGER_ORDER)
-    if orders or (account and not all(entry.is_reduce_only for entry in account.trigger_orders)):
-        scopes.add(ALL_ORDERS)
+        scopes |= {(CancelAllInMarket, entry.market), ALL_ORDERS}
+    for trigger in triggers:
+        scopes |= {(CancelTriggerOrder, trigger.client_order_id), ANY_TRIGGER_ORDER}
     return scopes | {(RevokeTradeKey, key) for key in (account.trade_keys if account else [])}
 
 
 def remove_void_cancels(submissions: list[Submission], open_scopes: set[CancelScope]) -> None:
     """`submissions` are a result of `list_checkable_cancels`, and `open_scopes` are of a later state."""
-    queued = [entry for entry in submissions if entry.is_queued]
     # No order lies between them, so only the last schedule of each session matters.
-    last_schedules = {entry.session: entry for entry in queued if SCHEDULE in entry.cancel_scopes}
+    last_schedules = {
+        entry.session: entry for entry in submissions if entry.is_queued and SCHEDULE in entry.cancel_scopes
+    }
     has_pending_revocation = False  # Until it executes, a thief can add orders for a CancelAll.
-    for submission in queued:
+    for submission in submissions:
         void_scopes = {scope for scope in submission.cancel_scopes - open_scopes if scope[0] in _TARGETED_TYPES}
         revocations = {scope for scope in submission.cancel_scopes if scope[0] is RevokeTradeKey}
         has_pending_revocation |= not revocations.isdisjoint(open_scopes)
+        if not submission.is_queued:  # Its revocation counts, because `open_scopes` can precede its execution.
+            continue
         # Together, the two also cancel the trigger orders of a key that was revoked earlier.
         can_cancel_triggers = ALL_ORDERS in submission.cancel_scopes and ANY_TRIGGER_ORDER in open_scopes
         if not (has_pending_revocation or (revocations and can_cancel_triggers)):

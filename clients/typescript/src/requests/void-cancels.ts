@@ -9,7 +9,9 @@ import type { Submission } from "./submission.js";
 export interface CancelTargets {
   /** The block time of the state. */
   timeMs: number;
+  /** Like `markets`, it omits reduce-only trigger orders, which only `cancel_trigger_order` removes. */
   clientOrderIds: Set<bigint>;
+  triggerClientOrderIds: Set<bigint>;
   orderIds: Set<bigint>;
   markets: Set<number>;
   /** In hexadecimal. */
@@ -21,15 +23,16 @@ export interface CancelTargets {
 export function readCancelTargets(state: ProvenState, owner: Uint8Array): CancelTargets {
   const { orders } = state.readOpenOrders(owner);
   const { triggerOrders = [], tradeKeys = [] } = state.findAccount(owner) ?? {};
-  const entries = [...orders, ...triggerOrders];
+  const entries = [...orders, ...triggerOrders.filter(({ isReduceOnly }) => !isReduceOnly)];
   return {
     timeMs: Number(state.block.timeMs),
     clientOrderIds: new Set(entries.map(({ clientOrderId }) => clientOrderId)),
+    triggerClientOrderIds: new Set(triggerOrders.map(({ clientOrderId }) => clientOrderId)),
     orderIds: new Set(orders.map(({ orderId }) => orderId)),
     markets: new Set(entries.map(({ market }) => market)),
     tradeKeys: new Set(tradeKeys.map((key) => bytesToHex(key))),
     hasTriggerOrders: triggerOrders.length > 0,
-    hasCancelAllTarget: orders.length > 0 || triggerOrders.some(({ isReduceOnly }) => !isReduceOnly),
+    hasCancelAllTarget: entries.length > 0,
   };
 }
 
@@ -92,6 +95,7 @@ function hasTarget(cancel: Action, targets: CancelTargets): boolean {
   const { clientOrderIds, orderIds, markets } = targets;
   if (cancel.type === "revoke_trade_key") return targets.tradeKeys.has(bytesToHex(cancel.tradeKey));
   if (cancel.type === "cancel_all") return targets.hasCancelAllTarget;
+  if (cancel.type === "cancel_trigger_order" && targets.triggerClientOrderIds.has(cancel.clientOrderId)) return true;
   if (cancel.type === "cancel_order" || cancel.type === "cancel_trigger_order")
     return clientOrderIds.has(cancel.clientOrderId);
   if (cancel.type === "cancel_order_by_id") return orderIds.has(cancel.orderId);

@@ -6,7 +6,7 @@ import { Payload } from "../../dist/requests/payload.js";
 import { Session } from "../../dist/requests/session.js";
 import { Submission } from "../../dist/requests/submission.js";
 import { OutcomeTracker } from "../../dist/requests/tracker.js";
-import { listCheckableCancels, removeVoidCancels } from "../../dist/requests/void-cancels.js";
+import { listCheckableCancels, readCancelTargets, removeVoidCancels } from "../../dist/requests/void-cancels.js";
 import { genesis } from "../vectors.js";
 
 const ORDER = new Market(0, genesis.exchange.markets[0]).makeOrder("buy", "1", "1");
@@ -108,6 +108,17 @@ test("a later schedule does not fail a request with an appended one", () => {
     const submissions = payloads.map((payload) => new Submission(payload, 0, 3000, 60_000, () => {}));
     removeVoidCancels(submissions, targets, 2000);
     assert.deepEqual([submissions[0].abandonReason, submissions[0].cancels], [undefined, [action, schedule]]);
+  }
+});
+
+test("a stop-loss is the target only of cancel_trigger_order", () => {
+  const cancels = [{ type: "cancel_all_in_market", market: 0 }, CANCEL, { ...CANCEL, type: "cancel_trigger_order" }];
+  for (const isReduceOnly of [true, false]) {
+    const account = { triggerOrders: [{ clientOrderId: 1n, market: 0, isReduceOnly }] };
+    const state = { block: { timeMs: 2000n }, readOpenOrders: () => ({ orders: [] }), findAccount: () => account };
+    const submissions = [...startSession(cancels).session.submissions];
+    removeVoidCancels(submissions, readCancelTargets(state), 2000);
+    assert.deepEqual(submissions[0].cancels, cancels.slice(isReduceOnly ? 2 : 0));
   }
 });
 
