@@ -515,6 +515,8 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [revocation-waited-behind-a-starved-request](bugs/revocation-waited-behind-a-starved-request.md) | A revocation waited behind a request that the thief starved |
 | [stop-loss-totals-omitted-pruned-firings](bugs/stop-loss-totals-omitted-pruned-firings.md) | A stop-loss's totals omitted its pruned firings |
 | [typescript-status-hung-during-a-halt](bugs/typescript-status-hung-during-a-halt.md) | TypeScript's status of a closed order hung during a halt |
+| [late-proof-voided-a-cancel-all](bugs/late-proof-voided-a-cancel-all.md) | A late proof voided the `CancelAll` behind a revocation |
+| [revocation-waited-behind-a-market-cancel](bugs/revocation-waited-behind-a-market-cancel.md) | A revocation waited behind a market's cancel if that market had only a stop-loss |
 | [executed-revocation-was-reported-as-failed](bugs/executed-revocation-was-reported-as-failed.md) | An executed revocation was reported as not executed |
 | [revocations-took-reserved-session-records](bugs/revocations-took-reserved-session-records.md) | Revocations took the session records that other accounts reserve |
 | [resting-stop-limit-doubled-the-exemption](bugs/resting-stop-limit-doubled-the-exemption.md) | A stop-limit that rested before a key's first fill doubled the exemption |
