@@ -78,7 +78,8 @@ def test_no_output_option_overwrites_a_key_file(localnet: Localnet, tmp_path: Pa
     ):
         result = localnet.run_client(*arguments, key_file, expected_exit_code=ExitCode.FAILURE)
         assert "it is a key file" in result.stderr
-    run_furrow("bench-report", report_file, "--output", key_file, expected_exit_code=ExitCode.FAILURE)
+    for output_file in (key_file, tmp_path / "reports/../trader.key"):
+        run_furrow("bench-report", report_file, "--output", output_file, expected_exit_code=ExitCode.FAILURE)
     assert key_file.read_text() == key_text
 
 

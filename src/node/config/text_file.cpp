@@ -63,9 +63,10 @@ Result<void> check_output_file(const std::filesystem::path& path) {
 }
 
 Result<void> write_text_file(const std::filesystem::path& path, std::string_view text, WriteMode mode) {
-  if (mode == WriteMode::replace) FURROW_RETURN_IF_ERROR(check_output_file(path));
   if (const auto error = create_durable_directory(path.parent_path()))
     return make_file_error("write", path, error.value());
+  // A path with `..` resolves only once its directories exist.
+  if (mode == WriteMode::replace) FURROW_RETURN_IF_ERROR(check_output_file(path));
   const std::filesystem::path temporary_path = fmt::format("{}.{}.tmp", path.string(), getpid());
   if (write_new_file(temporary_path, text, mode == WriteMode::create_secret ? 0600 : 0644) &&
       move_file(temporary_path, path, mode)) {
