@@ -101,8 +101,12 @@ def test_the_last_validator_without_a_retention_limit_is_not_replaced(start_loca
     for validator in pruning_validators:
         restart_validator(validator, [*validator.command, "--set=storage.retention_age_s=1"])
         wait_until_voting(validator)
+    # Right after the restarts, peers' leases and segments that span a restart still keep some of the first heights.
+    later_height = archive.get_committed_height() + 100
+    localnet.wait_until_ready(later_height)
     for validator in pruning_validators:
-        wait_until(lambda node=validator: not node.try_fetch_json(block_path), "it prunes")
+        for path in (f"/v1/blocks/{later_height}", block_path):
+            wait_until(lambda node=validator, path=path: not node.try_fetch_json(path), "it prunes")
     expect_refusal(localnet.validators)
 
     # Nothing commits from the archive's stop until the successor runs without a limit, so no height is lost everywhere.
