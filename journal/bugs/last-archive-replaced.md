@@ -19,4 +19,14 @@ A report also keeps a validator that restores its snapshot from counting as a ho
 - An archive with heights that are lost everywhere is a successor only 10 minutes after its start.
 - Validators of 0.5.0 report nothing. They are no successors, and while they and the faulty ones exceed f, only their leaders propose a replacement.
 
+**Three gaps in that fix,** found by independent tests on real processes:
+
+| Test | Cause | Fix, and its test |
+|---|---|---|
+| `archive_is_replaced_after_all_limits_are_removed` | With the archive down and the others restarted without limits, nobody knew of a limit, so no rule applied | Heights that no peer serves also start the reports. `LastArchiveTest.IsNotReplacedAfterAllOthersRemoveTheirLimits` |
+| `archive_is_replaced_behind_one_broken_link` | A successor without a link to the running archive called its gap lost after 10 minutes | That timeout does not run while f + 1 views list a complete archive to which it has no link. `LastArchiveTest.ArchiveWithoutALinkToTheCompleteOneIsNoSuccessorAfterTheTimeout` |
+| `replacement_of_old_release_validator_never_commits` | A pruning validator of 0.5.0 reports nothing, so it stayed a possible archive, and voters refused its release's leaders | A peer without a report is asked for its limits after 2 s. `ArchiveReportTest.PeerWithoutAReportIsAskedForItsLimits` |
+
+The second has a cost: a faulty validator that claims to be complete and refuses every successor's link delays its replacement until the operators disconnect it. An archive of 0.5.0 can be replaced only beside an upgraded one.
+
 **Open.** A faulty validator that claims to be a complete archive counts as the successor (`LastArchiveTest.FalseClaimOfACompleteArchiveMakesNoSuccessor`).

@@ -164,6 +164,23 @@ TEST_F(LastArchiveTest, ArchiveWithAGapThatNoConnectedPeerServesIsNoSuccessor) {
   EXPECT_TRUE(has_history(2));
 }
 
+TEST_F(LastArchiveTest, ArchiveWithoutALinkToTheCompleteOneIsNoSuccessorAfterTheTimeout) {
+  cluster.get_network().set_blocked(2, 3, true);
+  cluster.get_network().set_blocked(3, 2, true);
+  restart_host(2, true);
+  run_for(kLossTimeout + 30s);
+  submit_replacement(3);
+  expect_no_proposal();
+}
+
+TEST_F(LastArchiveTest, IsNotReplacedAfterAllOthersRemoveTheirLimits) {
+  for (const auto& host : cluster.get_hosts()) host->crash_process();
+  for (const HostIndex index : {0, 1, 2}) restart_host(index, true);
+  run_for(10s);
+  submit_replacement(3);
+  expect_no_proposal();
+}
+
 TEST_F(LastArchiveTest, ArchiveThatHasLostItsDiskIsNoSuccessor) {
   add_complete_archive(2);
   stalled_download = {3, 2};

@@ -42,14 +42,52 @@ void ArchiveHolders::handle_report(PeerIndex peer, HistoryReport report) {
   is_limit_known_ |= report.has_limit || report.view.has_value();
   Peer& state = peers_[peer];
   has_new_peer_view_ |= state.view != report.view;
-  state = {report.has_limit, report.is_complete_archive, std::move(report.view)};
+  state = {.has_limit = report.has_limit,
+           .is_complete_archive = report.is_complete_archive,
+           .view = std::move(report.view),
+           .are_limits_received = true};
+}
+
+void ArchiveHolders::handle_limits(PeerIndex peer, const RetentionLimits& retention) {
+  if (!links_.is_up(peer) || std::exchange(peers_[peer].are_limits_received, true)) return;
+  peers_[peer].has_limit = retention != RetentionLimits{};
+}
+
+void ArchiveHolders::request_missing_limits(NextDeadline& deadline) {
+  // No peer has this height, so the request shows no gap and retains no history.
+  constexpr Height kFutureHeight{std::uint64_t{1} << 62};
+  for (const PeerIndex index : links_.get_connected_peers()) {
+    Peer& peer = peers_[index];
+    if (peer.are_limits_received) continue;
+    if (!peer.limits_request_time) peer.limits_request_time = deadline.get_now() + kReportTimeout;
+    if (!deadline.consume_period(*peer.limits_request_time, kReportTimeout)) continue;
+    const HistoryRequest request{std::vector{HeightRange{kFutureHeight, kFutureHeight + 1}}};
+    context_.outbox.send_to_peer(index, SyncPeerMessage{SyncRequest{GapPoll::kRequestId, request}});
+  }
+}
+
+// Whether an honest peer is connected to a complete archive to which this validator has no link.
+bool ArchiveHolders::has_unreachable_archive() const {
+  const auto is_unreachable = [this](PeerIndex archive) {
+    return archive != context_.self && context_.chain.is_validator(archive) && !links_.is_up(archive);
+  };
+  const auto witness_count = std::ranges::count_if(peers_, [&](const Peer& peer) {
+    return peer.view && std::ranges::any_of(peer.view->complete_archives, is_unreachable);
+  });
+  return std::cmp_greater(witness_count, context_.chain.get_max_faulty_count());
 }
 
 void ArchiveHolders::advance(const SyncStatus& status, NextDeadline& deadline) {
   if (!context_.chain.is_validator(context_.self)) return;
   const MonotonicTime now = deadline.get_now();
-  if (status.is_syncing || status.is_backfilling || is_disk_short_ || status.missing_height_count == 0)
+  if (status.is_syncing || status.is_backfilling || is_disk_short_ || status.missing_height_count == 0) {
     gap_loss_time_ = now + kLossTimeout;
+  } else {
+    // No connected peer serves these heights, so an earlier limit may have pruned them.
+    is_limit_known_ = true;
+    if (has_unreachable_archive()) gap_loss_time_ = now + kLossTimeout;
+  }
+  if (is_limit_known_) request_missing_limits(deadline);
   backfill_start_time_ = status.is_backfilling ? std::optional{backfill_start_time_.value_or(now)} : std::nullopt;
   const bool is_reporting = sent_report_ || is_limit_known_ ||
                             (backfill_start_time_ && deadline.poll_timer(*backfill_start_time_ + kBackfillReportDelay));

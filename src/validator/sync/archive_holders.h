@@ -29,6 +29,8 @@ class ArchiveHolders {
   static constexpr Duration kUpdateInterval = std::chrono::milliseconds{250};
   // A validator that restores its snapshot requests nothing, so it reports that before peers count it as a holder.
   static constexpr Duration kBackfillReportDelay = HistoryHolders::kGapLifetime / 2;
+  // A peer that has sent no report after this long, as one of release 0.5.0, is asked for its limits.
+  static constexpr Duration kReportTimeout = std::chrono::seconds{2};
 
   ArchiveHolders(const ComponentContext& context, const LinkTable& links, HistoryHolders& holders);
 
@@ -39,6 +41,7 @@ class ArchiveHolders {
   // Call it after `links` has the change.
   void handle_link_change(LinkChanged change, MonotonicTime now);
   void handle_report(PeerIndex peer, HistoryReport report);
+  void handle_limits(PeerIndex peer, const RetentionLimits& retention);
   void advance(const SyncStatus& status, NextDeadline& deadline);
 
   // For SyncStatus::archive_views.
@@ -50,8 +53,12 @@ class ArchiveHolders {
     bool is_complete_archive = false;
     std::optional<ArchiveView> view;
     MonotonicTime disconnect_time = MonotonicTime::min();
+    bool are_limits_received = false;
+    std::optional<MonotonicTime> limits_request_time;
   };
 
+  void request_missing_limits(NextDeadline& deadline);
+  [[nodiscard]] bool has_unreachable_archive() const;
   [[nodiscard]] HistoryReport make_report(const SyncStatus& status, NextDeadline& deadline);
   [[nodiscard]] ArchiveView make_view(bool is_complete_archive, NextDeadline& deadline) const;
   void publish_views();

@@ -126,6 +126,8 @@ class Sync final : public Component<SyncInput> {
   void handle_answer(PeerIndex peer, SyncResponse response) {
     if (response.request_id == GapPoll::kRequestId) {
       if (const auto* const gap = std::get_if<GapResponse>(&response.body)) catch_up_.handle_gap(peer, *gap);
+      if (const auto* const history = std::get_if<HistoryResponse>(&response.body))
+        archives_.handle_limits(peer, history->retention);
       return;
     }
     if (epochs_.is_peer_ahead(peer) && std::holds_alternative<HeadersResponse>(response.body))

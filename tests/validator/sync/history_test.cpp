@@ -414,8 +414,10 @@ TEST_F(ArchiveReportTest, NoChangeReplacesARestartedArchiveThatMayBeTheLastCompl
   EXPECT_TRUE(can_replace_keys({3})) << "archive 2 is complete";
   send_report(2, {.is_backfilling = true});
   EXPECT_FALSE(can_replace_keys({3}));
-  EXPECT_TRUE(can_replace_keys({2}));
-  reconnect_peer(2);
+  EXPECT_FALSE(can_replace_keys({2})) << "archive 3 may have lost its disk";
+  send_report(3, {.is_backfilling = false, .is_complete_archive = true});
+  wait_until([&] { return can_replace_keys({2}); });
+  for (const PeerIndex peer : {2, 3}) reconnect_peer(peer);
   EXPECT_FALSE(can_replace_keys({2}));
   EXPECT_FALSE(can_replace_keys({3}));
   send_report(2, {.is_backfilling = false, .is_complete_archive = true});
@@ -429,6 +431,16 @@ TEST_F(ArchiveReportTest, PeerWithoutAReportMayBeAnArchiveButIsNoSuccessor) {
   EXPECT_FALSE(can_replace_keys({3}));
   send_report(3, {.has_limit = true, .is_backfilling = false});
   EXPECT_FALSE(can_replace_keys({1}));
+}
+
+TEST_F(ArchiveReportTest, PeerWithoutAReportIsAskedForItsLimits) {
+  server_options.storage.retention_age_s = 3'600;
+  restart_server(server_disk.copy_image());
+  for (const PeerIndex peer : {2, 3}) send_report(peer, {.has_limit = true, .is_backfilling = false});
+  reconnect_peer(1);
+  EXPECT_FALSE(can_replace_keys({1}));
+  run_for(10s);
+  EXPECT_TRUE(can_replace_keys({1}));
 }
 
 TEST_F(ArchiveReportTest, PeerThatReportsABackfillIsNoHolderWithoutAnyRequest) {
