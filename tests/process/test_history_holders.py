@@ -77,7 +77,8 @@ def restart_validator(validator, command):
 
 
 def test_the_last_validator_without_a_retention_limit_is_not_replaced(start_localnet):
-    localnet = start_localnet("--set", "storage.segment_bytes=20000", "--set", "storage.snapshot_interval_blocks=10")
+    settings = ("--set", "storage.segment_bytes=20000", "--set", "storage.snapshot_interval_blocks=10")
+    localnet = start_localnet("--min-block-interval-ms", 50, *settings)
     operators, (*pruning_validators, archive) = Operators(localnet), localnet.validators
     successor, block_path = pruning_validators[2], f"/v1/blocks/{archive.get_committed_height()}"
     assert archive.fetch_json(block_path)
@@ -101,12 +102,11 @@ def test_the_last_validator_without_a_retention_limit_is_not_replaced(start_loca
     for validator in pruning_validators:
         restart_validator(validator, [*validator.command, "--set=storage.retention_age_s=1"])
         wait_until_voting(validator)
-    # Right after the restarts, peers' leases and segments that span a restart still keep some of the first heights.
+    # At this interval, peers keep 40 blocks in memory, from which a restarted validator could get the whole chain.
     later_height = archive.get_committed_height() + 100
     localnet.wait_until_ready(later_height)
     for validator in pruning_validators:
-        for path in (f"/v1/blocks/{later_height}", block_path):
-            wait_until(lambda node=validator, path=path: not node.try_fetch_json(path), "it prunes")
+        wait_until(lambda node=validator: not node.try_fetch_json(f"/v1/blocks/{later_height}"), "it prunes")
     expect_refusal(localnet.validators)
 
     # Nothing commits from the archive's stop until the successor runs without a limit, so no height is lost everywhere.
