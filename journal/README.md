@@ -363,6 +363,7 @@ Each entry gives a bug's finder, cause, fix, failed attempts, test and cost. Whe
 | [verify-after-pruning](bugs/verify-after-pruning.md) | An intact backup of a pruning node did not verify |
 | [verify-missed-damage](bugs/verify-missed-damage.md) | A damaged backup verified |
 | [verify-missed-damaged-frames](bugs/verify-missed-damaged-frames.md) | A backup with destroyed votes verified |
+| [void-check-dropped-two-cancels](bugs/void-check-dropped-two-cancels.md) | The void check dropped two needed cancels |
 | [voting-reported-without-state](bugs/voting-reported-without-state.md) | `voting` was true on a validator without a state |
 | [web-page-missing-trades](bugs/web-page-missing-trades.md) | The web page was green while it was wrong |
 | [wrong-liquidation-price](bugs/wrong-liquidation-price.md) | A position was liquidated before its `liquidation_price` |

@@ -464,6 +464,15 @@ def test_cancel_all_is_not_void_in_a_state_from_before_an_executed_revocation():
     assert not cancel_all.is_abandoned
 
 
+def test_market_cancel_is_not_void_behind_a_pending_revocation():
+    client = ModelClient()
+    _, cancel, _ = [client.submit_actions(action) for action in (REVOCATION, furrow.CancelAllInMarket(0), BID)]
+    check_void_cancels(client)
+    assert not cancel.is_abandoned
+    remove_void_cancels(client.queue.list_checkable_cancels(client.time_ms), set())
+    assert cancel.is_abandoned
+
+
 @pytest.mark.parametrize(
     "is_reduce_only",
     [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="its cancel is neither free nor void"))],

@@ -39,9 +39,11 @@ def remove_void_cancels(submissions: list[Submission], open_scopes: set[CancelSc
     last_schedules = {
         entry.session: entry for entry in submissions if entry.is_queued and SCHEDULE in entry.cancel_scopes
     }
-    has_pending_revocation = False  # Until it executes, a thief can add orders for a CancelAll.
+    has_pending_revocation = False  # Until it executes, a thief can add orders for a CancelAll or CancelAllInMarket.
     for submission in submissions:
         void_scopes = {scope for scope in submission.cancel_scopes - open_scopes if scope[0] in _TARGETED_TYPES}
+        if has_pending_revocation:  # An earlier request's, so that waiting for allowance cannot delay it.
+            void_scopes = {scope for scope in void_scopes if scope[0] is not CancelAllInMarket}
         revocations = {scope for scope in submission.cancel_scopes if scope[0] is RevokeTradeKey}
         has_pending_revocation |= not revocations.isdisjoint(open_scopes)
         if not submission.is_queued:  # Its revocation counts, because `open_scopes` can precede its execution.

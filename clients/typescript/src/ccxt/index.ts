@@ -8,7 +8,8 @@ import type { Market } from "../market.js";
 import { ActionRejectedError } from "../market-orders.js";
 import { HistoryUnavailableError, UnavailableError } from "../errors.js";
 import { CANDLE_INTERVALS, type OrderStatus } from "../queries/unverified.js";
-import type { Result } from "../requests/outcomes.js";
+import { RequestFailedError, type Result } from "../requests/outcomes.js";
+import { VOID_REASON } from "../requests/void-cancels.js";
 import {
   checkBoolean,
   checkNumber,
@@ -95,8 +96,10 @@ async function cancelByClientOrderId(context: Context, clientOrderId: bigint, is
     const type = isPlain ? "cancel_order" : "cancel_trigger_order";
     return convertResult(context, await context.executeAction({ type, clientOrderId }));
   } catch (error) {
-    // The plain order has ended, and another program has reused its id.
-    if (isPlain && isRejection(error, "is_trigger_order")) return cancelByClientOrderId(context, clientOrderId, false);
+    // The plain order has ended, and another program has reused its id. Without allowance, that cancel is void.
+    const isVoid = error instanceof RequestFailedError && error.message.includes(VOID_REASON);
+    if (isPlain && (isVoid || isRejection(error, "is_trigger_order")))
+      return cancelByClientOrderId(context, clientOrderId, false);
     throw error;
   }
 }

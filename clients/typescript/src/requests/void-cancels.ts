@@ -5,6 +5,8 @@ import type { Action } from "../encoding/records.js";
 import type { ProvenState } from "../state/proven-state.js";
 import type { Submission } from "./submission.js";
 
+export const VOID_REASON = "it lacked allowance, and its cancels name no open order or trade key";
+
 /** What a cancel can name: the open orders, the trigger orders, which can become open ones, and the trade keys. */
 export interface CancelTargets {
   /** The block time of the state. */
@@ -57,9 +59,11 @@ export function removeVoidCancels(checkable: Submission[], targets: CancelTarget
   const submissions = checkable.filter(({ startTimeMs }) => startTimeMs + maxClockSkewMs <= targets.timeMs);
   // No order lies between them, so only the last schedule matters.
   const lastScheduling = submissions.findLast(({ cancels }) => cancels.some(isSchedule));
-  // Until it executes, a thief can add orders for a `cancel_all`.
+  // Until it executes, a thief can add orders for a `cancel_all` or `cancel_all_in_market`.
   let hasPendingRevocation = false;
   for (const submission of submissions) {
+    // Only an earlier request's revocation, which waiting for allowance cannot delay.
+    const keepsMarketCancels = hasPendingRevocation;
     const revocations = submission.cancels.filter(isRevocation);
     hasPendingRevocation ||= revocations.some((cancel) => hasTarget(cancel, targets));
     // Together, the two also cancel the trigger orders of a key that was revoked earlier.
@@ -67,6 +71,7 @@ export function removeVoidCancels(checkable: Submission[], targets: CancelTarget
     const keepsBoth = hasPendingRevocation || (revocations.length > 0 && canCancelTriggers);
     const cancels = submission.cancels.filter((cancel) => {
       if (isSchedule(cancel)) return submission === lastScheduling;
+      if (keepsMarketCancels && cancel.type === "cancel_all_in_market") return true;
       return (keepsBoth && (isRevocation(cancel) || isCancelAll(cancel))) || hasTarget(cancel, targets);
     });
     if (cancels.length === submission.cancels.length) continue;
@@ -74,7 +79,7 @@ export function removeVoidCancels(checkable: Submission[], targets: CancelTarget
     const { actions, callerActionCount } = submission.payload;
     const keepsCallerActions = actions.slice(0, callerActionCount).every((action) => cancels.includes(action));
     if (keepsCallerActions && !submission.abandonReason) continue;
-    submission.abandonReason ??= "it lacked allowance, and its cancels name no open order or trade key";
+    submission.abandonReason ??= VOID_REASON;
     submission.cancels = cancels;
   }
 }

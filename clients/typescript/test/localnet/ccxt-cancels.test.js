@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import ccxt from "ccxt";
-import { Client } from "../../dist/index.js";
+import { Client, RequestFailedError } from "../../dist/index.js";
 import { assertMembers, openExchange, openFundedAccount, openFundedExchange, options } from "./ccxt-support.js";
 import { endpoints, openClient, startProxy } from "./support.js";
 
@@ -65,6 +65,21 @@ test("while queries fail, a cancel needs no symbol, or the one in which the inst
   await assert.rejects(exchange.cancelOrder("9", OTHER_SYMBOL), ccxt.ExchangeNotAvailable);
   for (const id of ["7", "8"]) assertMembers(await exchange.cancelOrder(id), { status: "canceled" });
   for (const id of ["9", "10"]) assertMembers(await exchange.cancelOrder(id, SYMBOL), { status: "canceled" });
+});
+
+test("a void cancel of an ended order still cancels the trigger order with its id", async (context) => {
+  const exchange = await openFundedExchange(context);
+  const other = openExchange(context, { privateKey: exchange.privateKey });
+  await exchange.createLimitBuyOrder(SYMBOL, 1, 900, { clientOrderId: 7 });
+  await other.cancelOrder("7");
+  await other.createTriggerOrder(SYMBOL, "market", "buy", 1, undefined, 1500, { clientOrderId: 7 });
+  const { executeActions } = Client.prototype;
+  const error = new RequestFailedError("it lacked allowance, and its cancels name no open order or trade key");
+  context.mock.method(Client.prototype, "executeActions", function (action) {
+    return action.type === "cancel_order" ? Promise.reject(error) : executeActions.call(this, action);
+  });
+  assertMembers(await exchange.cancelOrder("7"), { status: "canceled" });
+  assert.deepEqual(await other.fetchOpenOrders(), []);
 });
 
 test("a slow lookup does not permit a cancel in another market", async (context) => {

@@ -11,6 +11,10 @@ test("the status of a closed order needs no poll of a quorum during a halt", asy
   assert.equal((await client.fetchOrderStatus(order.clientOrderId)).status, "cancelled");
   const polls = mock.calls.map((call) => String(call.arguments[0])).filter((url) => url.includes("latest=true"));
   assert.deepEqual(new Set(polls.map((url) => url.includes("allow_stalled=true"))), new Set([true]));
+  await context.test("nor does the status itself need a quorum", { todo: "a known issue" }, () => {
+    const urls = mock.calls.map((call) => String(call.arguments[0])).filter((url) => url.includes("/orders/"));
+    assert.deepEqual(new Set(urls.map((url) => url.includes("allow_stalled=true"))), new Set([true]));
+  });
 });
 
 for (const signal of ["SIGSTOP", "SIGKILL"]) {

@@ -122,6 +122,21 @@ test("a stop-loss is the target only of cancel_trigger_order", () => {
   }
 });
 
+test("a market's cancel is not void behind a pending revocation", () => {
+  const tradeKey = new Uint8Array(32);
+  for (const tradeKeys of [[tradeKey], []]) {
+    const state = {
+      block: { timeMs: 2000n },
+      readOpenOrders: () => ({ orders: [] }),
+      findAccount: () => ({ tradeKeys }),
+    };
+    const requests = [[{ type: "revoke_trade_key", tradeKey }], [{ type: "cancel_all_in_market", market: 0 }]];
+    const submissions = [...startSession(...requests).session.submissions];
+    removeVoidCancels(submissions, readCancelTargets(state), 2000);
+    assert.equal(submissions[1].cancels.length, tradeKeys.length);
+  }
+});
+
 test("a payment keeps its bytes, and an order gets new ones without a later expiry", () => {
   const { session, versions } = startSession([{ type: "fund_insurance", amount: 1n }], [ORDER]);
   const [payment, order] = session.renewVersions(makeClock(500));
