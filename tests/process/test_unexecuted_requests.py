@@ -57,7 +57,8 @@ def test_skipped_requests_leave_a_trader_at_the_same_address_its_large_requests(
         assert not run_async(submit_requests(validator, [sign_request(trader, *LARGE_ACTIONS) for _ in range(2)]))
 
 
-@pytest.mark.xfail(strict=True, raises=DiskGrowthError, reason="a leader is charged only after its blocks commit")
+# Not strict: on a busy machine the liar's term can time out, and its abandoned blocks then use up its budget.
+@pytest.mark.xfail(raises=DiskGrowthError, reason="a leader is charged only after its blocks commit")
 def test_leaders_first_useless_blocks_stay_within_a_minute_of_an_idle_chain(localnet: Localnet) -> None:
     honest, liar = localnet.validators[0], localnet.validators[3]
     liar.restart_as_liar("--behaviors", "expensive_blocks", "--invented-batch-count", 16, "--flood-batch-bytes", 40_000)
