@@ -43,6 +43,8 @@ class WithholdingProxy(Proxy):
 
 def post_request(localnet, encoded_request):
     """Submits the bytes to validator 0, and returns its final status or refusal."""
+    # A lagging validator reports a result from a peer's proof, and still admits what that result has superseded.
+    localnet.validators[0].wait_until_ready(max(node.get_committed_height() for node in localnet.validators))
     url = f"{localnet.validators[0].api_url}/v1/requests?wait=true"
     try:
         with urllib.request.urlopen(url, json.dumps(encoded_request.hex()).encode(), TIMEOUT_S) as response:
