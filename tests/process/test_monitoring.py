@@ -82,7 +82,9 @@ def test_validator_with_quorum_links_but_no_certificates_is_not_ready(localnet: 
     assert stuck.fetch_metrics()["furrow_peer_connected_validators"] == 2
 
 
-def test_maintenance_check_passes_only_once_a_validator_with_a_replaced_disk_votes(localnet: Localnet) -> None:
+def test_maintenance_check_passes_only_once_a_validator_with_a_replaced_disk_votes(start_localnet) -> None:
+    # The download then outlasts the test. A server that restarted at this rate could wait minutes for its peers.
+    localnet = start_localnet("--set", "sync.serve_bytes_per_s=1000")
     *servers, replaced = localnet.validators
     maintained = servers[-1]
 
@@ -90,23 +92,21 @@ def test_maintenance_check_passes_only_once_a_validator_with_a_replaced_disk_vot
         status = maintained.fetch_json("/v1/status")
         return status["connected_peer_count"], status["voting_peer_count"]
 
-    def restart_servers(bytes_per_s: int) -> None:
-        for server in servers:
-            server.command += ["--set", f"sync.serve_bytes_per_s={bytes_per_s}"]
-            server.restart_process()
-        for server in servers:
-            server.wait_until_ready()
-
     localnet.run_client("bench", "--preload-only", "--resting-orders", 50_000)
     replaced.kill_process()
     shutil.rmtree(replaced.data_directory)
-    restart_servers(1_000)  # The download then outlasts the test.
+    # The replaced validator could otherwise fetch all blocks from its peers' memory.
+    maintained.wait_until_ready(maintained.get_committed_height() + 300)
     replaced.restart_process()
     wait_until(lambda: fetch_peer_counts() == (3, 2), "the replaced validator has a link")
     maintained.wait_until_ready(maintained.get_committed_height() + 40)
     assert (replaced.fetch_json("/v1/status")["voting"], fetch_peer_counts()) == (False, (3, 2))
 
-    restart_servers(64 << 20)
+    for server in servers:
+        server.command += ["--set", f"sync.serve_bytes_per_s={64 << 20}"]
+        server.restart_process()
+    for server in servers:
+        server.wait_until_ready()
     wait_until(lambda: fetch_peer_counts() == (3, 3), "the replaced validator votes")
     assert replaced.fetch_json("/v1/status")["voting"]
     maintained.kill_process(signal.SIGTERM)
