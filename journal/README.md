@@ -181,6 +181,7 @@ The builds between releases 0.4.0 and 0.5.0 that entries name by hash were squas
 | [release-0.4.0-cost](release-0.4.0-cost.md) | Release 0.4.0 against 0.3.0. | Current |
 | [release-0.5.0-checks](release-0.5.0-checks.md) | Old bug reproductions, chains and programs against release 0.5.0. | Current |
 | [no-divergence-at-scale](no-divergence-at-scale.md) | No validator of 100 diverges at 100,000 orders/s or with 20 million resting orders. | Current |
+| [release-0.6.0-checks](release-0.6.0-checks.md) | The promises of release 0.6.0 on 100 validators under faults, and its other checks. | Current |
 | [time-at-full-size](time-at-full-size.md) | Where the time goes on 100 validators, before and after the changes of release 0.6.0. | Current |
 
 ## Bugs
