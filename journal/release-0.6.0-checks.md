@@ -65,3 +65,5 @@ They ran on one saturated machine, on the same C++ code.
 | 1,497 new `epochs` seeds | 52001401 (5 validators) waits over 5 s; its cause was not examined |
 | 88 planted bugs | 87 are caught. `run.py` does not plant `snapshot_skips_lost_results`, because seed 251 of its detector fails without it: a validator detects a dead link 0.2 s after the heal, and then refuses an order |
 | Loaded chains of releases 0.1.0 to 0.5.0 | All upgrade by the documented steps, with their orders, positions and history, and replay |
+| Five recorded soaks on 4 or 7 validators, with liars, lost power and disks, epochs and the activation of version 6; `client_soak.py` | No violation. The record's checker first had to learn the status of a trigger order that ended without an order |
+| The package, the Python wheel and the packed TypeScript client, outside the checkout | Each places and verifies an order. Installing from an online registry was not tried |

@@ -12,3 +12,5 @@ if a stop-loss had taken the id of an ended order, and the stop-loss stayed arme
 **Tests.** `test_market_cancel_is_not_void_behind_a_pending_revocation`, its twin in `session.test.js`, and "a void cancel of an ended order still cancels the trigger order with its id".
 
 **Cost.** Such a market's cancel waits for the check after the revocation. Without allowance, ccxt's cancel of an ended order fails after two checks instead of one.
+
+**Open.** A `CancelAllInMarket` in the revocation's own request can still be void (`market_cancel_in_revocation_request_is_dropped`). Keeping it would make the revocation wait for allowance that the thief spends.

@@ -464,6 +464,15 @@ def test_cancel_all_is_not_void_in_a_state_from_before_an_executed_revocation():
     assert not cancel_all.is_abandoned
 
 
+@pytest.mark.xfail(strict=True, reason="waiting for its allowance would let a thief delay the revocation")
+def test_market_cancel_is_not_void_in_the_request_of_a_revocation():
+    client = ModelClient()
+    revocation = client.submit_actions(REVOCATION, furrow.CancelAllInMarket(0))
+    client.submit_actions(BID)
+    check_void_cancels(client)
+    assert not revocation.is_abandoned
+
+
 def test_market_cancel_is_not_void_behind_a_pending_revocation():
     client = ModelClient()
     _, cancel, _ = [client.submit_actions(action) for action in (REVOCATION, furrow.CancelAllInMarket(0), BID)]
